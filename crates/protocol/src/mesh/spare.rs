@@ -50,7 +50,12 @@ impl Search {
     fn backbones(&mut self, left: &FixedBitSet, losses: usize) -> Vec<Vec<usize>> {
         let (mut free, mut found) = (left.clone(), Vec::new());
         while found.len() <= losses && !free.is_clear() && self.steps_left > 0 {
-            found.extend(self.grow(left, &mut free, self.quorum + losses));
+            match self.grow(left, &mut free, self.quorum + losses) {
+                Some(backbone) => found.push(backbone),
+                // It began in a part of the valley that is cut off from the rest.
+                None if found.is_empty() => {}
+                None => break,
+            }
         }
         found
     }
@@ -61,7 +66,11 @@ impl Search {
         while self.voters.intersection_count(left) - self.voters.intersection_count(&unreached) < voters {
             self.steps_left = self.steps_left.saturating_sub(self.reach.len());
             let joined = free.ones().filter(|&node| backbone.is_empty() || !unreached[node]);
-            let node = joined.max_by_key(|&node| self.reach[node].intersection_count(&unreached))?;
+            let gains = joined.map(|node| (self.reach[node].intersection_count(&unreached), node));
+            let Some((1.., node)) = gains.max() else {
+                free.intersect_with(&unreached);
+                return None;
+            };
             free.remove(node);
             unreached.difference_with(&self.reach[node]);
             backbone.push(node);

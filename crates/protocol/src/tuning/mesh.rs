@@ -43,4 +43,4 @@ pub(crate) const RELAYING_FOR: Duration = Duration::from_secs(60);
 /// A status waits this long for new maps.
 pub(crate) const CHARTING_TIME: Duration = Duration::from_millis(300);
 /// The nodes that the search for the margin may look at, which takes some milliseconds.
-pub(crate) const SPARE_SEARCH_STEPS: usize = 500_000;
+pub(crate) const SPARE_SEARCH_STEPS: usize = 1_000_000;
