@@ -47,7 +47,7 @@ More than f nodes must be held up, so one is correct. A site's first reply stand
 Two faults were on the other side. Behind two full links a site stopped answering, and its last, short delay stayed in force, so silence now doubles the delay of a place that is held up.
 And a survey whose few near replies were lost cut the node's own rate to its least. Ruling that out took the worst of twelve seeds from 16.8 to 4.8 s.
 
-## Where it stands
+## Where that stood
 
 | Valley | Before | After |
 |---|---|---|
@@ -66,3 +66,66 @@ The chain misses because its middle link is full even with no copies: by its cou
 A queue of 30 ms is never seen. Those 20 nodes then offer four times what passes, though all is saved in 12 s. Three speakers for each site let liars feign a queue once in a hundred surveys, so there are five.
 
 The source grew by about 450 lines, and lost none.
+
+## One round at a time
+
+The throttle above was then replaced. It had three faults: it saw a queue only once that was full, its pace grew back into the queue, and it never saw a short one.
+
+**The roofline.** Twelve readings a second are 1.2 kB. With three headers, two sums and two certificates a round, and two rounds a second, about 40 kbit/s must cross.
+The gossip's copies make a round cost about 20 kB with sites and 35 kB without. So 500 kbit/s carries two or three rounds a second, while twelve readings call for up to twelve.
+A queue of 20 ms gave the clue: nodes offered six times the link there, and still saved within 1 s. Loss does little harm. What hurts is the rounds and repeats that pile up in a queue.
+
+These are simulated p99s in seconds, the best and worst of four seeds, for the ten nodes with a queue of 1 s. Each row adds to the last. The trials are the commits "Try stamps on datagrams…" and "Try telling peers of a queue…".
+
+| Change | 500 kbit/s, sites named | not named | 300 kbit/s, named | not named |
+|---|---|---|---|---|
+| The throttle above | 2.5–6.1 | 3.1–4.1 | 3.0–5.9 | 6.8–13.1 |
+| In its place, a round begins only when the last is **sealed** | 2.5–4.7 | 2.2–3.1 | 1.3–6.1 | 5.9–13.4 |
+| **Stamps** on ordinary datagrams time the way, and no wide surveys | 1.0–2.8 | 1.1–1.3 | 4.1–5.9 | 2.3–3.0 |
+| A paused node holds back its own stamps, so a peer's silence no longer voids one | 0.8–1.3 | 1.0–1.9 | 1.8–3.7 | 2.4–2.8 |
+| As it stands: peers tell each other, 100 ms count as a queue, and a round waits 1 s at most | 0.6–0.9 | 1.0–1.3 | 0.7–3.0 | 2.5–4.0 |
+
+Neither of the first two is enough alone. One round at a time needs no rate, so six constants and the regrowth are gone, and a link that is widened is used at once: real nodes saved in 0.06 s while still throttled.
+
+| Also tried | Result |
+|---|---|
+| Begin a round when the last has closed, and not been sealed | The link stays full: medians of 0.82 against 0.69 s, and 1.84 against 1.55 s |
+| Start slowly after a rest, with one round for 600 ms | No clear gain with stamps, and none without |
+| Forward certificates to two neighbours, and probe less | A tenth off the median, and nothing off the tail |
+| Keep the wide surveys beside the stamps | No clear gain. A survey costs about as much as a round |
+| Keep a node from cutting its own rate while it is throttled | No gain |
+| Stamps among 60 nodes in four sites on 3 Mbit/s | 8 to 9 s against 19 s, which still misses. They stay off above 48 nodes, where wide surveys give 19 s with either throttle |
+
+A stamp travels as the token of a `Clock` reply that nobody asked for, which older nodes ignore. A message of its own would be three bytes shorter, but would have cost every valley a new protocol and a stop.
+
+### Three more faults
+
+| Fault | Cause | Cure, and its own gain |
+|---|---|---|
+| A queue of 20 to 50 ms was offered six to eight times what it passed | Nothing waits in it | Stamps are numbered. More than half lost from over f peers, while another's arrive, counts as a queue: 3.1 and 4.0 Mbit/s fell to 1.3, at the same p99 |
+| The chain on 2 Mbit/s | Its middle node finds all peers slow, so it ran two rounds ahead of the rest. We had blamed the copies of shards alone | A stamp says whether its sender has found a queue, and more than f such are believed: 2.2–7.1 s fell to 1.6–4.3 s in six seeds, and the median from 1.5 to 0.7 s |
+| With three of ten nodes behind 300 kbit/s, one death elsewhere **stopped the log for good**, on real nodes too | Three are not more than f, so the other six filled the link with repeats | Nodes that are silent in a stall of 3 s count with those that are held up. The log now stops for 9 to 13 s, and goes on |
+
+The chain's middle link still carries each shard once for each node beyond it, and is nine tenths full. A relay cannot copy a datagram that is encrypted for one receiver, so the cure would be a broadcast that knows the routes. That is no simple rule, and was not built.
+
+### Other networks
+
+These are simulated p99s in seconds, with two to four seeds before and four after. The link has 500 kbit/s and a queue of 1 s, unless the row says otherwise.
+
+| Network | Sites named, before | after | Not named, before | after |
+|---|---|---|---|---|
+| A queue of 100 ms | 0.8–1.5 | 0.6–0.7 | 1.9–2.7 | 1.1–1.3 |
+| A queue of 2 s | 2.8–39 | 0.6–0.9 | 3.4–6.0 | 1.1–1.3 |
+| 300 kbit/s and 30 ms | 1.0 | 0.9–1.0 | 1.1–17 | 1.1–1.4 |
+| 1 Mbit/s | 0.3 | 0.3 | 2.8–6.0 | 0.7–0.9 |
+| Sites of six and four | 3.7–4.9 | 0.8–1.5 | 5.3–7.0 | 1.0–1.1 |
+| 12 nodes in three sites | 2.7–3.4 | 0.6–1.4 | 2.2–4.4 | 1.2–1.8 |
+| 20 nodes in four sites, on 1 Mbit/s | 4.7–13 | 0.9–1.6 | 8.3–23 | 1.8–2.0 |
+| The load starts suddenly | 4.4–4.8 | 0.5–1.0 | 4.9–5.5 | 1.1–1.3 |
+| Two nodes die | 4.8–6.1 | 0.7–0.9 | 4.2–11 | 1.0–1.5 |
+| A wide link narrows to that under load | 4.1–12 | 0.5–1.3 | 10.5–11 | **4.2–6.7** |
+
+In the last row, five rounds are under way before a stamp can come back, and they take 4 s to drain. Real nodes took 6.5 s there.
+Without sites, a load can also be too much for any pace: 16 nodes with 800 readings a second on 5 Mbit/s took 4.5 to 5.6 s in the first trial, and 0.3 s with sites named.
+
+Five of ten real nodes that were paused together, six times, throttled nobody. Nor did three nodes behind a thin link, while the quorum could do without them.

@@ -18,10 +18,11 @@ pub(super) struct Drag;
 
 impl Trick for Drag {
     fn say(&mut self, kit: &mut Kit, to: NodeId, message: Message) {
-        // Its stamps come late, seem mostly lost, and tell of a queue.
+        // Its stamps seem to have waited, seem mostly lost, and tell of a queue.
         if let Some(stamp) = Stamp::of(&message) {
-            let stamp = Stamp { number: stamp.number.wrapping_mul(4), is_queued: true, ..stamp };
-            return kit.send_at(kit.now + Time::from_millis(BATCH_MS), to, &stamp.message());
+            let returned = stamp.returned.map(|(ms, held)| (ms.wrapping_sub(BATCH_MS as u16), held));
+            let stamp = Stamp { number: stamp.number.wrapping_mul(4), returned, is_queued: true, ..stamp };
+            return kit.send(to, &stamp.message());
         }
         let at = match &message {
             Message::Shard(Hop::GroupRelay | Hop::Push, ..) | Message::Bare(_) => return kit.lied(),

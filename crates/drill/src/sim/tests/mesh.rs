@@ -39,7 +39,7 @@ fn a_run_with_backhauls_does_not_depend_on_its_threads() {
     let scenario = scenario(
         10,
         3,
-        "named_share = 0.0\nload.sensors = 100\nnetwork = { loss = 0.1, sites = 3, backhaul_mbit = 2 }",
+        "named_share = 0.0\nload.sensors = 100\nnetwork = { loss = 0.1, sites = 3, backhaul_mbit = 2, backhaul_queue_ms = 50 }",
     );
     let alone = simulate(&scenario, &Options::default());
     assert!(alone.report.passed && alone.report.backhaul_dropped_mbit_max > Some(0.0), "{}", alone.report);
