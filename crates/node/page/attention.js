@@ -35,7 +35,7 @@ function concerns({ status: { protocol, disk, margin, counts, weak_points: weak 
     disk.damaged_pieces > 0 && ["bad", "This node's log is damaged", `${count(disk.damaged_pieces)} of its pieces must be fetched again.`],
     listed(margin > 0 ? "warn" : "bad", nodesThatAre("silent"), "node", "silent"),
     weakPoints.length > 0 && ["warn", "One loss would cut off the quorum", some(weakPoints)],
-    queue && ["warn", "A backhaul or a relay is full", `The log runs slower for it. It lies on the way to ${some(queue.nodes.map(named))}.`],
+    queue && ["warn", "A backhaul or a relay is full", `The log runs slower for it.${queue.nodes.length ? ` It lies on the way to ${some(queue.nodes.map(named))}.` : ""}`],
     !isStale && (isRiverOld || !river) && ["warn", "The gauges are unknown", "The node has not said lately how they report."],
     listed("warn", gaugesThatAre("silent"), "gauge", "silent"),
     listed("warn", gaugesThatAre("late"), "gauge", "late"),

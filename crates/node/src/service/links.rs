@@ -38,7 +38,7 @@ impl WeakPoints {
 }
 
 /// Says where a shared queue lies: on the way to which sites, or to which nodes if the roster names none.
-pub(super) fn queue_alarm(queue: &SharedQueue, roster: &Roster) -> Option<String> {
+pub(super) fn queue_alarm(queue: &SharedQueue, roster: &Roster) -> String {
     let sites = Sites::new(roster.nodes());
     let name = |&node: &NodeId| match sites.name(sites.of(node)).filter(|_| sites.count() > 1) {
         Some(site) => site.to_owned(),
@@ -51,10 +51,8 @@ pub(super) fn queue_alarm(queue: &SharedQueue, roster: &Roster) -> Option<String
         0 => String::new(),
         ms => format!(": datagrams have lately waited {ms} ms there"),
     };
-    Some(format!(
-        "A backhaul or a relay is full on the way to {}{sign}, so the log runs slower.",
-        some(names, "and")?
-    ))
+    let place = some(names, "and").map(|names| format!(" on the way to {names}")).unwrap_or_default();
+    format!("A backhaul or a relay is full{place}{sign}, so the log runs slower.")
 }
 
 fn some(mut names: Vec<String>, conjunction: &str) -> Option<String> {

@@ -177,7 +177,7 @@ impl Api {
         summary.extend(retention.iter().filter_map(RetentionStatus::alarm).map(|alarm| format!(" {alarm}")));
         let weak_points = WeakPoints::among(&snapshot.frailty.cuts, params.quorum());
         let roster = &snapshot.place.standing.roster;
-        let queue = protocol.shared_queue.as_ref().and_then(|queue| queue_alarm(queue, roster));
+        let queue = protocol.shared_queue.as_ref().map(|queue| queue_alarm(queue, roster));
         summary.extend(weak_points.alarm().into_iter().chain(queue).map(|alarm| format!(" {alarm}")));
         let outdated = (params.protocol == 1).then(|| PROTOCOL_1.to_owned());
         let roster_faults = Vec::from_iter(outdated.into_iter().chain(self.comparison.alarm()));

@@ -30,8 +30,9 @@ pub(crate) struct Bottleneck {
     surveys: Vec<Time>,
     /// When the probes were sent that have lately been answered, and their round trips.
     replies: VecDeque<(Time, Time)>,
-    /// The last queue that was found.
+    /// The last queue that was found, and when.
     found: SharedQueue,
+    found_at: Time,
     /// When that will have drained. Earlier probes say nothing of what followed.
     drained_at: Time,
     /// Whether any reply has been held up since the last wide survey.
@@ -127,6 +128,7 @@ impl Bottleneck {
             surveys: Vec::new(),
             replies: VecDeque::new(),
             found: SharedQueue::default(),
+            found_at: Time::ZERO,
             drained_at: Time::ZERO,
             has_sign: false,
         }
@@ -250,7 +252,7 @@ impl Bottleneck {
             let beyond = self.held(now).filter(|place| !waited(place).is_zero());
             let nodes = beyond.flat_map(|place| place.members.iter().copied()).collect();
             self.found = SharedQueue { wait_ms: wait.as_millis() as u64, nodes };
-            self.drained_at = now + wait;
+            (self.found_at, self.drained_at) = (now, now + wait);
             for place in &mut self.places {
                 place.is_lengthened = false;
                 place.least += if place.is_dropping { Time::ZERO } else { waited(place) / LONGER_PATH_PARTS };
@@ -259,11 +261,20 @@ impl Bottleneck {
         })
     }
 
-    /// Whether these peers, whose stamps are lost or tell of a queue, are more than f.
+    /// Whether so many peers tell of a queue that it must be true. They may stand on either side of it, so it has no known place.
+    pub(crate) fn believes(&mut self, witnesses: usize, now: Time) -> bool {
+        let is_true = witnesses > self.spare();
+        if is_true && now > self.found_at + THROTTLED_FOR {
+            self.found = SharedQueue::default();
+        }
+        is_true
+    }
+
+    /// Whether these peers, most of whose stamps are lost, are more than f.
     pub(crate) fn find_overflow(&mut self, nodes: Vec<NodeId>, now: Time) -> bool {
         let is_found = nodes.len() > self.spare();
         if is_found && now > self.drained_at + SAMPLE_LIFE {
-            self.found = SharedQueue { wait_ms: 0, nodes };
+            (self.found, self.found_at) = (SharedQueue { wait_ms: 0, nodes }, now);
         }
         is_found
     }

@@ -97,9 +97,9 @@ impl Stamps {
         self.queued_until = now + SURVEY_EVERY * 2;
     }
 
-    /// The peers that tell of one.
-    pub(crate) fn witnesses(&self, now: Time) -> impl Iterator<Item = NodeId> {
-        self.heard(now).filter(|(it, _)| it.is_queued).map(|(_, peer)| peer)
+    /// How many peers tell of one.
+    pub(crate) fn witnesses(&self, now: Time) -> usize {
+        self.heard(now).filter(|(it, _)| it.is_queued).count()
     }
 
     fn heard(&self, now: Time) -> impl Iterator<Item = (&Exchange, NodeId)> {
