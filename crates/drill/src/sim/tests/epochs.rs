@@ -131,7 +131,8 @@ fn machines_that_are_put_back_to_before_an_edge_do_not_fork_the_log_once_they_ar
     for (seed, told_s) in (1..=3).flat_map(|seed| [0.1, 0.2, 0.3].map(|told_s| (seed, told_s))) {
         let world = put_back_before_an_edge(seed, told_s);
         assert!(!world.checker.has_seen_fork(), "seed {seed}, after {told_s} s");
-        assert!(world.sites[0].host.status(world.now).unwrap().journal_lost);
+        let status = world.sites[0].host.status(world.now).unwrap();
+        assert!(status.journal_lost, "seed {seed}, after {told_s} s: {status:?}");
     }
 }
 
