@@ -96,7 +96,7 @@ Neither of the first two is enough alone. One round at a time needs no rate, so 
 | Keep a node from cutting its own rate while it is throttled | No gain |
 | Stamps among 60 nodes in four sites on 3 Mbit/s | 8 to 9 s against 19 s, which still misses. They stay off above 48 nodes, where wide surveys give 19 s with either throttle |
 
-A stamp travels as the token of a `Clock` reply that nobody asked for, which older nodes ignore. A message of its own would be three bytes shorter, but would have cost every valley a new protocol and a stop.
+A stamp travels as the token of a `Clock` reply that nobody asked for, which older nodes ignore. A message of its own would be three bytes shorter, and was left out so that stamps alone would not cost every valley a new protocol.
 
 ### Three more faults
 
@@ -129,3 +129,6 @@ In the last row, five rounds are under way before a stamp can come back, and the
 Without sites, a load can also be too much for any pace: 16 nodes with 800 readings a second on 5 Mbit/s took 4.5 to 5.6 s in the first trial, and 0.3 s with sites named.
 
 Five of ten real nodes that were paused together, six times, throttled nobody. Nor did three nodes behind a thin link, while the quorum could do without them.
+
+Stamps shift the timing of every seeded run a little, and three tests turned red with that. A liar that held every lane found no author to oust, and a node was still fetching the closing when its only source died.
+Both pass now that stamps are not charged to the link. The third bounds a returning site's history at 11 MB, and saw 11.7. In six seeds of a like scenario, about 8.5 MB cross as a rule, and 11 to 15 MB did in one seed before and in two after. Why some seeds fetch more has not been traced.
