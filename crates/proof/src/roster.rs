@@ -405,7 +405,7 @@ fn read(path: &Path) -> Result<RosterFile> {
 }
 
 impl Roster {
-    /// Whether an active sensor has [signed this question](SensorSecret::sign_question).
+    /// Whether an active sensor has [signed this question](crate::SensorSecret::sign_question).
     pub fn check_question(&self, sensor: SensorId, up_to: u64, signature: &[u8; 64]) -> bool {
         let message = keys::question(&self.params().network, sensor, up_to);
         let claim = self.sensor_key(sensor).and_then(|key| Claim::new(key, &message, signature));
