@@ -14,6 +14,21 @@
 //! and how fast. [`mesh`] forwards through peers. `tuning` holds every timer and limit. The public modules are the wire format and the rules that tools
 //! need in order to speak it.
 
+/// A trial's switch, from the environment.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
+        *VALUE.get_or_init(|| std::env::var(concat!("TW_", $name)).map_or($default, |it| it.parse().unwrap()))
+    }};
+}
+macro_rules! trace {
+    ($cx:expr, $($arg:tt)*) => {
+        if f64::from($cx.me.0 % 8) == knob!("TRACE", -1.0) {
+            eprintln!("T n{} {} {}", $cx.me.0, $cx.now.as_millis(), format!($($arg)*));
+        }
+    };
+}
+
 mod aggregation;
 mod broadcast;
 mod clock;

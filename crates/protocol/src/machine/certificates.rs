@@ -22,6 +22,12 @@ impl Machine {
                 None => self.forks.note_agreed(seal.head),
             }
         }
+        match certificate.statement() {
+            Statement::Slots { stage, round, choices } => trace!(self.cx, "  cert {stage:?} {round} {}", String::from_iter((0..self.cx.params.lanes).map(|l| match choices.iter().find(|it| it.0 == l) { None => '.', Some((_, None)) => '0', _ => 'V' }))),
+            Statement::Seal(head) => trace!(self.cx, "SEAL {} size {} {}", head.round, head.size, self.cx.timers.show()),
+            Statement::Timeout { lane, term, round } => trace!(self.cx, "  TC lane {lane} term {term} round {round}"),
+            Statement::Tick(_) => {}
+        }
         let cx = &mut self.cx;
         if self.rejoin.is_recent(certificate.statement().topic()) {
             cx.peers.signed(&certificate.aggregate().signers, cx.now);
@@ -105,7 +111,7 @@ impl Machine {
         } else if let Some(ballot) = self.voter.ballot(round)
             && let Some(opened_at) = ballot.opened_at
         {
-            if ballot.has_outwaited && dag.orphans(round) == all_lanes(cx.params.lanes) {
+            if ballot.has_outwaited && knob!("DOUBLE", 1.0) > 0.0 && dag.orphans(round) == all_lanes(cx.params.lanes) {
                 cx.timers.barren();
             } else if is_whole {
                 cx.timers.closed(cx.now - opened_at);
@@ -119,6 +125,7 @@ impl Machine {
     /// Takes in the best ticket so far for a term. Its holder shows it to everyone, since all have entries to offer.
     pub(super) fn elect(&mut self, from: NodeId, ticket: Ticket) {
         let (cx, start) = (&mut self.cx, self.dag.office(ticket.lane).start);
+        trace!(cx, "    ticket lane {} start {start} by {}", ticket.lane, ticket.holder.0);
         let message = Message::Ticket(ticket.clone());
         aggregation::forward(cx, start, &message, from, cx.params.nodes);
         if from == cx.me {

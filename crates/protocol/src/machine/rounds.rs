@@ -19,6 +19,7 @@ impl Machine {
     /// Enters the rounds that are due, and writes this node's vertices in them.
     pub(super) fn enter(&mut self) {
         while let Some(round) = self.next_round() {
+            trace!(self.cx, "enter {round}");
             self.lag.entered(round, self.cx.now);
             let closed = self.dag.slots(round.saturating_sub(OVERLAP));
             let bytes =
@@ -92,7 +93,7 @@ impl Machine {
         self.voter.send(cx, dag, &self.safety, &mut self.aggregation, &self.ledger);
         let is_time_censored = self.ticker.is_censored(cx, dag, self.ledger.applied());
         let mut failed = self.blame.blamed(cx, dag, is_time_censored);
-        let is_in_doubt =
+        let is_in_doubt = knob!("DOUBT", 1.0) > 0.0 &&
             self.voter.overdue_since(cx, dag, &self.safety).is_some_and(|at| self.prober.doubts(cx, at));
         for lane in (0..cx.params.lanes).filter(|_| !is_in_doubt) {
             failed.extend(self.voter.failed(cx, dag, &self.broadcast, &self.safety, lane));
@@ -125,6 +126,7 @@ impl Machine {
         // If the offers go to other lanes, its ticket only has to be ahead of the vertex.
         let offer_wait =
             cx.timers.ticket_spread() / if author::are_new_terms_spared(cx, &self.dag) { 8 } else { 1 };
+        let offer_wait = offer_wait.mul_f64(knob!("OFFERW", 1.0));
         if !is_to_write
             || cx.now > opened_at + cx.timers.vertex_timeout()
             || self.candidacy.shown_at.is_some_and(|at| !cx.is_due(at + offer_wait))
@@ -133,6 +135,7 @@ impl Machine {
         }
         let room =
             if self.blame.has_wasted(slot.lane) { crowded_bytes(&self.cx.params) } else { self.room() };
+        let room = if self.dag.is_new_term(slot.lane) { room.min(knob!("FIRSTROOM", 1e9) as usize) } else { room };
         let (entered, window) = (self.pace.entered(), self.window());
         let (cx, progress) =
             (&mut self.cx, Progress { dag: &self.dag, ledger: &self.ledger, entered, window });
@@ -143,13 +146,14 @@ impl Machine {
             let is_first = self.dag.is_new_term(slot.lane) && cx.congestion.has_headroom();
             let is_small = body.entry_bytes() < crowded_bytes(&cx.params);
             let share = match is_first {
-                true => FIRST_YIELD_SHARE,
+                true => knob!("FIRSTY", FIRST_YIELD_SHARE),
                 false if is_small && cx.needs_the_unlucky() => BARE_YIELD_SHARE,
                 false => 1.0,
             };
             let shard_yield = self.broadcast.shard_yield() * share;
             let (vertex, coded) =
                 Vertex::build(seat, body, shard_yield.max(YIELD_MIN), &cx.params, &*cx.keys);
+            if knob!("TRACE", -1.0) >= 0.0 { eprintln!("W n{} {} write {}/{} {} kB yield {shard_yield:.2}", cx.me.0, cx.now.as_millis(), slot.round, slot.lane, vertex.header().entry_bytes / 1000); }
             self.broadcast.push(cx, &vertex, coded);
             self.keep(vertex);
             self.voter

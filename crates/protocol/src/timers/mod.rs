@@ -68,6 +68,11 @@ impl Timers {
         self.votings = old.votings;
     }
 
+    pub(crate) fn show(&self) -> String {
+        let all = [self.round_trip(), self.strain(), self.author_timeout(), self.vertex_timeout(), self.split_timeout(), self.first_certificate_timeout(), self.certificate_timeout()];
+        format!("trip,strain,auth,vertex,split,first,cert {:?} backoff {}", all.map(|it| it.as_millis()), self.backoff)
+    }
+
     pub(crate) fn pace(&self) -> Time {
         self.pace
     }
@@ -130,7 +135,7 @@ impl Timers {
 
     /// What full processors and links add to a vertex's way. A median round trip shows neither.
     fn strain(&self) -> Time {
-        self.sealing().saturating_sub(self.round_trip() * SEAL_ROUND_TRIPS) + self.queue * SHARD_HOPS_MAX
+        self.sealing().saturating_sub(self.round_trip() * SEAL_ROUND_TRIPS).mul_f64(if knob!("LATE", 0.0) > 0.0 && self.has_run_late(self.watched_at) { 1.0 } else { knob!("STRAIN", 1.0) }) + self.queue * SHARD_HOPS_MAX
     }
 
     fn doubled(&self, wait: Time) -> Time {
@@ -149,17 +154,17 @@ impl Timers {
 
     /// Until it times out on an author that lives. A vertex may need a few requests for repair.
     pub(crate) fn vertex_timeout(&self) -> Time {
-        self.doubled(self.author_timeout().max(self.first_shard() + self.retry() * 3 + self.strain() * 3 / 2))
+        self.doubled(self.author_timeout().max(self.first_shard() + self.retry().mul_f64(knob!("LIVE", 3.0)) + self.strain() * 3 / 2))
     }
 
     /// The most that a vertex may usually take, since a timeout must allow for an unlucky one.
     pub(crate) fn straggler_timeout(&self) -> Time {
-        (self.author_timeout() + self.vertex_timeout()) / 2
+        self.author_timeout() + self.vertex_timeout().saturating_sub(self.author_timeout()).mul_f64(knob!("STRAG", 0.5))
     }
 
     /// From its echoes of a round until it times out because they have brought no certificate.
     pub(crate) fn certificate_timeout(&self) -> Time {
-        ((self.vertex_timeout() + self.split_timeout()) * 2).max(self.first_certificate_timeout())
+        ((self.vertex_timeout() + self.split_timeout()).mul_f64(knob!("CERT", 2.0))).max(self.first_certificate_timeout())
     }
 
     /// The same in an author's first rounds, where most splits are: time for the last node to get a vertex, and to vote.
