@@ -69,7 +69,7 @@ impl Track {
             self.add_vote(cx.now, from, signature);
         } else if !cx.has_sites() {
             return Err(Rejected::Malformed);
-        } else if self.vote.is_some() {
+        } else if self.vote.is_some() || crate::k('s') {
             // Liars could otherwise have every node hold a vote of each for every statement that they open.
             self.tally.add_stray(from, signature);
         }
@@ -122,7 +122,7 @@ impl Track {
         let aggregators = self.route.aggregators(cx.me, self.attempts);
         let mut aggregators =
             Vec::from_iter(aggregators.filter(|&peer| self.attempts > 0 || cx.is_active(peer)));
-        if cx.has_sites() && self.attempts == 0 {
+        if cx.has_sites() && self.attempts == 0 && !crate::k('v') {
             let carriers = self.route.all_aggregators(cx.me).filter(|&peer| cx.is_carrier(peer));
             aggregators = carriers.take(AGGREGATORS_OF_SITES).collect();
         }
@@ -154,7 +154,8 @@ impl Track {
             cx.outbox.send_copy(aggregators.iter().copied(), &vote);
         }
         cx.outbox.send_all(aggregators, &vote);
-        if cx.has_sites() && self.attempts >= STRAY_FROM_ATTEMPT {
+        if cx.has_sites() && (self.attempts >= STRAY_FROM_ATTEMPT || crate::k('b')) {
+ if crate::k('b') { cx.outbox.send_copy(self.first_roots(cx), &vote); }
             let further = self.route.further_roots(self.attempts).take(self.route.roots_each());
             cx.outbox.send_all(self.first_roots(cx).into_iter().chain(further), &vote);
         }
@@ -173,6 +174,7 @@ impl Track {
         let usual = match self.route.is_one_group() {
             true if cx.congestion.has_headroom() => (retry * 2).min(VOTE_REPEAT_PAUSE + retry / 4),
             true => retry * 2,
+            false if cx.has_sites() && crate::k('a') && cx.congestion.has_headroom() => (retry * 2).min(VOTE_REPEAT_PAUSE + retry / 4),
             false if cx.has_sites() => retry * 5 / 2,
             false => retry * 7 / 2,
         };

@@ -29,7 +29,7 @@ pub(super) fn launch(cx: &mut Context, assembly: &Assembly) {
     // That holds on clean links too, since the first vertices that meet a loss are sent before anyone has seen it.
     // On a full link the queues lengthen the round trip, and the copies would lengthen the queues.
     let quick_bytes = cx.congestion.rate() * cx.timers.round_trip().as_secs_f64() / 4.0;
-    let is_doubled = layout.groups().len() == 1
+    let is_doubled = (layout.groups().len() == 1 || crate::k('l'))
         && !cx.is_uplink_full()
         && shape.needed <= DOUBLED_SHARDS_MAX
         && usize::from(shape.total) * shape.shard_bytes() <= quick_bytes as usize;

@@ -52,7 +52,7 @@ impl Schedule {
         };
         let [a, b, c, d, ..] = *blake3::hash(&encode(statement)).as_bytes();
         let first_root = u32::from_le_bytes([a, b, c, d]) as usize % self.params.nodes;
-        let is_one_group = !layout.has_sites() && self.params.nodes <= ONE_HOP_NODES_MAX;
+        let is_one_group = (!layout.has_sites() || crate::k('v')) && self.params.nodes <= ONE_HOP_NODES_MAX;
         Route { layout, is_one_group, turn, first_root }
     }
 }
