@@ -37,6 +37,11 @@ mod tuning;
 mod wire;
 
 pub use engine::*;
+/// Trial switches.
+pub fn k(c: char) -> bool {
+    static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or_default());
+    K.contains(c)
+}
 pub use keys::*;
 pub use machine::Machine;
 pub use mempool::allowance::Books;

@@ -75,10 +75,14 @@ impl<'a> Line<'a> {
         opened: &'b mut Vec<u8>,
     ) -> Option<(NodeId, &'b [u8])> {
         let keys = OpenKeys(self.number);
-        match is_frame(bytes) {
+        let got = match is_frame(bytes) {
             true => self.mesh.receive_frame(now, bytes, &keys, opened).ok()?,
             false => self.mesh.receive(now, from, bytes, &keys).ok()?.then_some((from, bytes)),
+        };
+        if tidewatch_protocol::k('T') && let Some((from, payload)) = got && let Ok(Envelope::Messages(_, rest)) = Envelope::open(payload) && let Ok(all) = Message::decode_all(rest) && all.len() < 2 + 6 * usize::from(rest.len() < 900) {
+            all.iter().for_each(|it| dump('<', now, from, self.number, it));
         }
+        got
     }
 
     pub(super) fn deadline(&self) -> Duration {
@@ -114,6 +118,7 @@ impl Wire for Line<'_> {
         while let before @ 1.. = rest.len()
             && let Ok(message) = Message::deserialize(&mut rest)
         {
+            if self.act.is_none() { dump('>', self.now(), self.number, to, &message); }
             self.sent.traffic.count(&message, before - rest.len());
             self.sent.traffic.cross(&message, way, (before - rest.len()) as f64 / all as f64);
             let evidence = self.sent.conduct.as_mut().and_then(|conduct| conduct.watch(&message));
@@ -167,4 +172,28 @@ impl Wire for Line<'_> {
             self.post.send(now, to, first.at, Content::Datagram(ends, payload));
         }
     }
+}
+
+fn dump(way: char, now: Duration, from: NodeId, to: NodeId, message: &Message) {
+    if !tidewatch_protocol::k('T') { return; }
+    use tidewatch_protocol::vote::Statement;
+    let st = |s: &Statement| match s {
+        Statement::Slots { stage, round, choices } => format!("r{round} {stage:?}:{}", choices.iter().map(|(l, c)| format!("{l}{}", c.map_or("-".into(), |d| format!("={:02x}", borsh::to_vec(&d).unwrap()[0])))).collect::<Vec<_>>().join(",")),
+        Statement::Seal(h) => format!("r{} Seal:{}", h.round, h.size),
+        Statement::Timeout { lane, term, round } => format!("r{round} Timeout:{lane}.{term}"),
+        Statement::Tick(_) => "r0 Tick".into(),
+    };
+    let text = match message {
+        Message::Vote(s, _) => format!("vote {}", st(s)),
+        Message::Aggregate(a) | Message::UnverifiedAggregate(a) => format!("sum {} {}", st(&a.statement), a.signers.count()),
+        Message::Certificate(a) => format!("cert {}", st(&a.statement)),
+        Message::Shard(hop, s, shard) => format!("shard r{} l{} {hop:?} {} of {}/{} by {}", s.header.slot.round, s.header.slot.lane, shard.index, s.header.shape.needed, s.header.shape.total, s.header.author),
+        Message::Bare(b) => format!("shard r{} l{} Bare {}", b.slot.round, b.slot.lane, b.index),
+        Message::Want(w) => format!("want r{} l{} {}", w.slot.round, w.slot.lane, w.count),
+        Message::Ticket(t) => format!("ticket l{} {}", t.lane, t.holder),
+        Message::Fetch(s, w) => format!("fetch {} {}", s.start, w.count_ones()),
+        Message::Fragment(f) => format!("fragment {} {}", f.span.start, f.count),
+        _ => return,
+    };
+    eprintln!("{way} {} {from} {to} {text}", now.as_millis());
 }
