@@ -139,7 +139,8 @@ impl Bottleneck {
     }
 
     /// Begins a wide survey, and returns the nodes to ask. Places that have waited longest for their turn come first.
-    pub(crate) fn widen(&mut self, now: Time, rng: &mut impl Rng) -> Vec<NodeId> {
+    /// So do a site's carriers, or liars who own most of it would speak for the rest.
+    pub(crate) fn widen(&mut self, now: Time, is_carrier: impl Fn(NodeId) -> bool, rng: &mut impl Rng) -> Vec<NodeId> {
         self.surveys.retain(|&at| now < at + SAMPLE_LIFE);
         self.surveys.push(now);
         self.has_sign = false;
@@ -147,7 +148,11 @@ impl Bottleneck {
         places.sort_by_cached_key(|place| (place.asked_at, rng.random::<u16>()));
         places.truncate(WIDE_SURVEY_PEERS);
         let each = (WIDE_SURVEY_PEERS / places.len()).max(SITE_SPEAKERS_MIN);
-        places.into_iter().flat_map(|place| place.members.choose_multiple(rng, each).copied()).collect()
+        let speakers = |place: &Place| {
+            let carriers = Vec::from_iter(place.members.iter().copied().filter(|&it| is_carrier(it)));
+            Vec::from_iter(if carriers.is_empty() { &place.members } else { &carriers }.choose_multiple(rng, each).copied())
+        };
+        places.into_iter().flat_map(speakers).collect()
     }
 
     /// Notes any datagram.
@@ -286,7 +291,7 @@ mod tests {
         /// Returns the milliseconds of the queue that it finds, if each peer answers after so many.
         fn survey(&mut self, mut trip_ms: impl FnMut(u16) -> Option<u64>) -> Option<u128> {
             self.now += Time::from_secs(2);
-            let peers = self.bottleneck.widen(self.now, &mut self.rng).into_iter().filter(|peer| peer.0 > 0);
+            let peers = self.bottleneck.widen(self.now, |_| true, &mut self.rng).into_iter().filter(|peer| peer.0 > 0);
             let mut replies = Vec::from_iter(peers.map(|peer| (trip_ms(peer.0), peer)));
             replies.sort_unstable();
             replies.iter().for_each(|&(_, peer)| self.bottleneck.asked(peer, self.now));

@@ -15,7 +15,7 @@ use super::covering;
 use super::piece::{Piece, State};
 use crate::Time;
 use crate::context::Context;
-use crate::tuning::{HOME_FIRST_WAIT, HOME_GAIN_MIN, HOME_WAIT, MILESTONE_ENTRIES, MILESTONES_MAX};
+use crate::tuning::{AWAY_FOR, HOME_FIRST_WAIT, HOME_GAIN_MIN, HOME_WAIT, MILESTONE_ENTRIES, MILESTONES_MAX};
 
 #[derive(Default)]
 pub(super) struct Home {
@@ -24,6 +24,8 @@ pub(super) struct Home {
     /// The peers at home to ask.
     pub(super) sources: Vec<NodeId>,
     stay: Option<Stay>,
+    /// Whether home has failed it in this fetch, and so gets little time to show that it has more now.
+    has_failed: bool,
 }
 
 /// Whom to ask for a piece.
@@ -44,19 +46,24 @@ enum Stay {
         behind: u64,
         has_gained: bool,
     },
-    Away,
+    /// When it left.
+    Away(Time),
 }
 
 impl Home {
     /// Decides where to ask, for a log of `size` entries that is `behind` the newest seal by so many, and last grew then.
+    /// It has `asked` for so many of those.
     pub(super) fn step(
         &mut self,
         cx: &mut Context,
         targets: &VecDeque<Seal>,
-        (size, behind): (u64, u64),
+        (size, behind, asked): (u64, u64, u64),
         grown_at: Time,
     ) {
-        let Some(target) = covering(targets, milestone(size + 1) + 1).filter(|_| cx.has_sites()) else {
+        // What follows the last milestone is little, and waits only for a home that has just given the rest.
+        let is_served = matches!(self.stay, Some(Stay::Home { has_gained: true, .. })) && !crate::k('L');
+        let last = targets.back().filter(|_| is_served);
+        let Some(target) = covering(targets, milestone(size + 1) + 1).or(last).filter(|_| cx.has_sites()) else {
             return *self = Self::default();
         };
         let (signers, laggards) = members_up(cx, target);
@@ -67,17 +74,25 @@ impl Home {
             [&signers[..], if is_fed { &laggards[(rank - 1) / 2..rank] } else { &laggards[..] }].concat();
 
         let stay = self.stay.get_or_insert(Stay::Home { since: cx.now, behind, has_gained: false });
-        if let Stay::Home { since, behind: before, has_gained } = *stay {
-            let waves = (rank + 1).next_power_of_two().ilog2() + u32::from(has_gained);
-            let patience = HOME_FIRST_WAIT + cx.inflow.retry(&cx.timers) * 2 + HOME_WAIT * waves;
-            if behind + HOME_GAIN_MIN.min(before / 8) < before {
-                *stay = Stay::Home { since: cx.now, behind, has_gained: true };
-            } else if self.sources.is_empty() || cx.is_due(since + patience) {
-                *stay = Stay::Away;
+        match *stay {
+            Stay::Home { since, behind: before, has_gained } => {
+                let waves = (rank + 1).next_power_of_two().ilog2() + u32::from(has_gained);
+                let waves = if self.has_failed && !has_gained { 0 } else { waves };
+                let patience = HOME_FIRST_WAIT + cx.inflow.retry(&cx.timers) * 2 + HOME_WAIT * waves;
+                if behind + HOME_GAIN_MIN.min(before / 8) < before {
+                    *stay = Stay::Home { since: cx.now, behind, has_gained: true };
+                } else if self.sources.is_empty() || cx.is_due(since + patience) {
+                    (*stay, self.has_failed) = (Stay::Away(cx.now), true);
+                }
             }
+            Stay::Away(since) if rank + signers.len() > 0 && cx.now >= since + AWAY_FOR && !crate::k('R') => {
+                // What is on its way from afar is no gain of home's.
+                *stay = Stay::Home { since: cx.now, behind: behind.saturating_sub(asked), has_gained: false };
+            }
+            Stay::Away(_) => {}
         }
         self.milestones.retain(|piece| piece.span.start > size);
-        if matches!(stay, Stay::Away) {
+        if matches!(stay, Stay::Away(_)) {
             return self.milestones.clear();
         }
         while self.milestones.len() < MILESTONES_MAX
@@ -91,8 +106,13 @@ impl Home {
     /// Where to ask for a piece that ends here.
     pub(super) fn place(&self, end: u64, targets: &VecDeque<Seal>) -> Where {
         let size = milestone(end);
-        if !matches!(self.stay, Some(Stay::Home { .. })) || covering(targets, size + 1).is_none() {
+        if !matches!(self.stay, Some(Stay::Home { .. })) {
             return Where::Anywhere;
+        }
+        if covering(targets, size + 1).is_none() {
+            if crate::k('L') { return Where::Anywhere; }
+            let last = covering(targets, end).filter(|_| self.milestones.is_empty());
+            return last.map_or(Where::Undecided, |seal| Where::Home(seal.head));
         }
         match self.milestones.iter().find(|piece| piece.span.start == size).map(|piece| &piece.state) {
             Some(&State::Checked(_, _, Some(root))) => Where::Home(Head { round: 0, size, root }),
