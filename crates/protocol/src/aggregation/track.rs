@@ -69,8 +69,8 @@ impl Track {
             self.add_vote(cx.now, from, signature);
         } else if !cx.has_sites() {
             return Err(Rejected::Malformed);
-        } else if self.vote.is_some() {
-            // Liars could otherwise have every node hold a vote of each for every statement that they open.
+        } else if self.vote.is_some() || cx.params.nodes <= ONE_HOP_NODES_MAX {
+            // In a larger valley, liars could have every node hold a vote of each for every statement that they open.
             self.tally.add_stray(from, signature);
         }
         Ok(())
@@ -154,23 +154,30 @@ impl Track {
             cx.outbox.send_copy(aggregators.iter().copied(), &vote);
         }
         cx.outbox.send_all(aggregators, &vote);
+        let (ways, roots_each) = (cx.spare_ways(), self.route.roots_each());
+        if ways > 0 {
+            cx.outbox.send_copy(self.first_roots(cx, ways), &vote);
+        }
         if cx.has_sites() && self.attempts >= STRAY_FROM_ATTEMPT {
-            let further = self.route.further_roots(self.attempts).take(self.route.roots_each());
-            cx.outbox.send_all(self.first_roots(cx).into_iter().chain(further), &vote);
+            let further = self.route.further_roots(self.attempts).take(roots_each);
+            cx.outbox.send_all(self.first_roots(cx, ways.max(roots_each)).into_iter().chain(further), &vote);
+        } else if ways > 0 {
+            cx.outbox.send_all(self.first_roots(cx, ways), &vote);
         }
         (self.attempts, self.attempted_at) = (self.attempts + 1, cx.now);
         cx.after(self.patience(cx));
     }
 
-    /// The root aggregators at which a valley's sites first meet.
-    fn first_roots(&self, cx: &Context) -> Vec<NodeId> {
-        self.route.roots(0..4).filter(|&it| cx.is_carrier(it)).take(self.route.roots_each()).collect()
+    /// So many of the root aggregators at which a valley's sites first meet.
+    fn first_roots(&self, cx: &Context, count: usize) -> Vec<NodeId> {
+        let roots = self.route.roots(0..4).take(cx.params.nodes);
+        roots.filter(|&it| cx.is_carrier(it)).take(count).collect()
     }
 
     /// How long an attempt gets: a little more than a certificate takes, and after some failures a few times that.
     fn patience(&self, cx: &Context) -> Time {
         let retry = cx.timers.retry();
-        let usual = match self.route.is_one_group() {
+        let usual = match self.route.is_one_group() || cx.spare_ways() > 0 {
             true if cx.congestion.has_headroom() => (retry * 2).min(VOTE_REPEAT_PAUSE + retry / 4),
             true => retry * 2,
             false if cx.has_sites() => retry * 5 / 2,
@@ -226,7 +233,7 @@ impl Track {
             // Later attempts use a second sample of root aggregators, and their repeats go through all the others in
             // turn.
             match cx.has_sites() {
-                true => peers.extend(self.first_roots(cx)),
+                true => peers.extend(self.first_roots(cx, self.route.roots_each().max(cx.spare_ways()))),
                 false => peers.extend(self.route.roots(0..1 + usize::from(attempt > 1))),
             }
             peers.extend(self.route.further_roots(attempt).filter(|_| is_repeat));

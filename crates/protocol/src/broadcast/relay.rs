@@ -30,7 +30,7 @@ pub(super) fn launch(cx: &mut Context, assembly: &Assembly) {
     // That holds on clean links too, since the first vertices that meet a loss are sent before anyone has seen it.
     // On a full link the queues lengthen the round trip, and the copies would lengthen the queues.
     let quick_bytes = cx.congestion.rate() * cx.timers.round_trip().as_secs_f64() / 4.0;
-    let is_doubled = layout.groups().len() == 1
+    let is_doubled = (layout.groups().len() == 1 || cx.is_lavish())
         && !cx.is_uplink_full()
         && shape.needed <= DOUBLED_SHARDS_MAX
         && usize::from(shape.total) * shape.shard_bytes() <= quick_bytes as usize;
@@ -98,9 +98,9 @@ pub(super) fn pass_on(cx: &mut Context, assembly: &mut Assembly, index: u16, hop
     if is_import && relays.is_empty() && assembly.imported.insert(index) {
         relays.push(relay);
     }
-    // Parity crosses the shared links, and a copy at home does not.
+    // Parity crosses the shared links, and a copy at home does not. Parity has a cap, so a late valley sends both.
     if cx.has_sites() && cx.lossy && !cx.is_uplink_full() {
-        relays.extend(Vec::from_iter(relays.iter().copied().filter(|&it| cx.is_home(it))));
+        relays.extend(Vec::from_iter(relays.iter().copied().filter(|&it| cx.is_home(it) || cx.is_lavish())));
     }
     if !relays.is_empty() {
         send(cx, assembly, index, Hop::GroupRelay, relays);

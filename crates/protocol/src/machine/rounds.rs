@@ -9,7 +9,7 @@ use crate::context::Progress;
 use crate::mempool::author;
 use crate::safety::order::OVERLAP;
 use crate::tuning::{
-    BARE_YIELD_SHARE, FIRST_YIELD_SHARE, REST_MIN, SEAL_VOTES_MAX, YIELD_MIN, crowded_bytes,
+    BARE_YIELD_SHARE, FIRST_YIELD_SHARE, LATE_AFTER, REST_MIN, SEAL_VOTES_MAX, YIELD_MIN, crowded_bytes,
     unsealed_rounds_max,
 };
 use crate::wire::vertex::{Seat, Vertex};
@@ -38,6 +38,8 @@ impl Machine {
         // With no work, nodes may enter a round as late as a call with no entry lets them, so its timers wait for that.
         let has_work = self.demand.has_work(&self.mempool, &self.dag, &self.ledger);
         self.voter.hold_timers(!has_work && !self.cx.is_due(self.pace.sealed_at() + REST_MIN), self.cx.now);
+        let opened_at = self.voter.ballot(self.dag.sealed() + 1).and_then(|ballot| ballot.opened_at);
+        self.cx.is_late = opened_at.is_some_and(|at| self.cx.now >= at + LATE_AFTER);
         // An author whose log is behind could carry nobody's entries.
         if self.rejoin.fence().signs_above.is_none() || self.cx.is_sync_only {
             return;

@@ -1,5 +1,14 @@
 //! What crosses the links between sites. The journal's `gossip-between-sites.md` has what other values cost.
 
+use std::time::Duration;
+
+/// The log is late once a round has gone unsealed for this long, which none does with the promised loss on usual paths.
+pub(crate) const LATE_AFTER: Duration = Duration::from_millis(700);
+
+/// All nodes together then have this many further ways across for each statement. That is as many as a valley of
+/// 40 has with no sites. A large valley needs none, since its sites have many aggregators each.
+pub(crate) const LATE_WAYS: usize = 280;
+
 /// The aggregators of a group to which a vote first goes, and the root aggregators in one sample. Their product is how often
 /// a group's sum leaves its site.
 pub(crate) const AGGREGATORS_OF_SITES: usize = 4;

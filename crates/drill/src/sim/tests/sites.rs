@@ -65,16 +65,34 @@ fn some_storms_in_sites_break_no_promise() {
     assert!(failures.is_empty(), "{failures:?}");
 }
 
-/// Two liars offer the backhauls over twice what those carry, so most of what that crosses is lost.
-#[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_liars_who_flood_the_backhauls_stall_no_reading_for_long() {
+/// Two liars offer the backhauls nearly three times what those carry, so over half of what crosses each is lost.
+fn flooded() -> Scenario {
     let rest = "
         load = { sensors = 7, period_ms = 300 }
         network = { delay_ms = [30, 90], uplink_mbit = 50, sites = 4, backhaul_mbit = 14, neighbours = 3 }
         liars = [{ nodes = 'reach:0.142-0.285', act = ['flood'] }, { nodes = 'reach:0.428-0.571', act = ['flood'] }]
         expect.p99_ms = 3000";
-    let report = simulate(&scenario(7, 9, rest), &Options::default()).report;
+    scenario(7, 9, rest)
+}
+
+/// The geometric mean was 40 s. One seed says little, since the wait hangs on how many elections split.
+#[test]
+fn liars_who_flood_the_backhauls_slow_the_log_and_do_not_stop_it() {
+    let waits = Vec::from_par_iter((1..13).into_par_iter().map(|seed| {
+        let report =
+            simulate(&Scenario { seed, ..flooded() }, &Options { skims: true, ..Options::default() }).report;
+        assert!(report.readings.saved == report.readings.signed, "{report}");
+        super::known_issues::is_late(&report, &["over the limit"]);
+        f64::from(report.saved_ms.p99)
+    }));
+    let mean = (waits.iter().map(|wait| wait.ln()).sum::<f64>() / waits.len() as f64).exp();
+    assert!(mean < 25_000.0, "{waits:?}");
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_liars_who_flood_the_backhauls_stall_no_reading_for_long() {
+    let report = simulate(&flooded(), &Options::default()).report;
     assert!(report.saved_ms.p99 <= 120_000, "a known miss has grown: {report}");
     assert!(
         !super::known_issues::is_late(&report, &["over the limit"]),
@@ -82,12 +100,10 @@ fn known_issue_liars_who_flood_the_backhauls_stall_no_reading_for_long() {
     );
 }
 
-/// The same beside power cuts, where nothing is saved for 64 s.
+/// Such a flood beside power cuts. Nothing was saved for 64 s.
 #[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_a_flood_between_named_sites_does_not_stop_a_restarted_quorum() {
-    let trial = Trial::draw(249, Valleys { sparse: true, ..Valleys::default() });
-    let report = simulate(&Scenario { named_share: None, ..trial.scenario }, &trial.options).report;
-    let is_late = super::known_issues::is_late(&report, &["a connected quorum left"]);
-    assert!(!is_late, "a promise of time is missed: {report}");
+fn a_flood_between_named_sites_does_not_stop_a_restarted_quorum() {
+    let Trial { scenario, options } = Trial::draw(249, Valleys { sparse: true, ..Valleys::default() });
+    let report = simulate(&scenario, &options).report;
+    assert!(scenario.named_share.is_none() && report.passed, "{report}");
 }
