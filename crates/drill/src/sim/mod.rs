@@ -69,10 +69,6 @@ pub struct Options {
     pub freeze: Option<Duration>,
     /// Trace the messages, so that the report can split the readings' waits by cause. It changes nothing in the run.
     pub breakdown: bool,
-    /// Let nodes [skim](tidewatch_protocol::Engine::skim) datagrams, as real ones do. `tidewatch sim FILE` does. It is off in
-    /// tests whose seeds were chosen with a step for every datagram, and new tests should turn it on: see
-    /// `journal/decisions/skimming.md`.
-    pub skims: bool,
 }
 
 impl Default for Options {
@@ -88,7 +84,6 @@ impl Default for Options {
             warm_up: Duration::from_secs(6),
             freeze: None,
             breakdown: false,
-            skims: false,
         }
     }
 }
