@@ -4,11 +4,11 @@ use tidewatch_proof::{NodeId, VoteSignature};
 
 use super::tally::Tally;
 use crate::context::Context;
-use crate::peers::schedule::Route;
+use crate::peers::schedule::{Route, sample_size};
 use crate::peers::wariness::Check;
 use crate::tuning::*;
 use crate::wire::message::Message;
-use crate::wire::vote::{Aggregate, Certificate, Statement};
+use crate::wire::vote::{Aggregate, Certificate, Stage, Statement, Topic};
 use crate::{Rejected, Time};
 
 /// This node's part, as a voter, an aggregator and a root aggregator, in certifying one statement.
@@ -35,6 +35,24 @@ struct Sent {
     check: Check,
     /// The single votes that it held when it last sent its aggregate to its fellows.
     shared: usize,
+}
+
+/// Whether a statement's first attempt and its certificate take fewer ways. Echoes and heads come in every round, and are half
+/// of a node's datagrams. Any other statement is a sign of trouble, and so is a second attempt.
+pub(super) fn is_thrifty(cx: &Context, statement: &Statement) -> bool {
+    // With two levels votes have no copies, so fewer aggregators miss more of them. Full processors are the greater delay.
+    let can_afford =
+        cx.params.nodes <= ONE_HOP_NODES_MAX || can_spare_a_fifth(cx) || !cx.timers.slack.is_zero();
+    matches!(statement.topic(), Topic::Slots(Stage::Echo, _) | Topic::Seal(_))
+        && can_afford
+        && cx.params.nodes >= THRIFTY_NODES_MIN
+        && cx.is_busy
+        && !cx.has_sites()
+        && !cx.peers.is_bare(cx.params.quorum())
+}
+
+fn can_spare_a_fifth(cx: &Context) -> bool {
+    cx.peers.voting() * 4 / 5 >= cx.params.quorum()
 }
 
 impl Track {
@@ -122,6 +140,9 @@ impl Track {
         let aggregators = self.route.aggregators(cx.me, self.attempts);
         let mut aggregators =
             Vec::from_iter(aggregators.filter(|&peer| self.attempts > 0 || cx.is_active(peer)));
+        if self.attempts == 0 && is_thrifty(cx, statement) {
+            aggregators.truncate(sample_size(cx.params.nodes).div_ceil(2));
+        }
         if cx.has_sites() && self.attempts == 0 {
             let carriers = self.route.all_aggregators(cx.me).filter(|&peer| cx.is_carrier(peer));
             aggregators = carriers.take(AGGREGATORS_OF_SITES).collect();
@@ -146,7 +167,7 @@ impl Track {
         // An aggregator that must make the certificate alone needs nearly every vote. A quiet valley saves the copy if
         // it can spare a fifth of them.
         let is_copied = match is_one_level {
-            true => cx.lossy && (cx.is_busy || cx.peers.voting() * 4 / 5 < cx.params.quorum()),
+            true => cx.lossy && (cx.is_busy || !can_spare_a_fifth(cx)),
             false if cx.has_sites() => cx.lossy,
             false => self.attempts == 0 && cx.needs_the_unlucky(),
         };
@@ -265,5 +286,69 @@ impl Track {
 
     fn live_members(&self, cx: &Context) -> usize {
         self.route.group_of(cx.me).members().filter(|&member| cx.is_carrier(member)).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tidewatch_proof::{Head, Signers};
+
+    use super::*;
+    use crate::aggregation::forward;
+
+    const SEAL: Statement = Statement::Seal(Head { round: 1, size: 0, root: [0; 32] });
+    const TIMEOUT: Statement = Statement::Timeout { lane: 0, term: 0, round: 1 };
+
+    /// A node of a busy valley, of which so many vote.
+    fn node(nodes: usize, voting: u16) -> Context {
+        let mut cx = Context { is_busy: true, ..Context::first_of(nodes, Time::ZERO) };
+        cx.peers.voted(&Signers::of(nodes, (0..voting).map(NodeId)));
+        cx
+    }
+
+    fn reached(cx: &mut Context) -> BTreeSet<NodeId> {
+        let mut sent = Vec::new();
+        cx.outbox.flush(cx.now, Time::ZERO, &mut cx.congestion, &mut sent);
+        sent.into_iter().map(|(to, _): (NodeId, Vec<u8>)| to).collect()
+    }
+
+    /// The aggregators of a vote's first two attempts, and the peers to which its certificate is forwarded.
+    fn ways(cx: &mut Context, statement: &Statement) -> [usize; 3] {
+        // A node sends nothing to itself, so this one is no aggregator.
+        let route = cx.schedule.route(statement);
+        cx.me = cx.peers.all().find(|&it| route.aggregators(it, 0).all(|peer| peer != it)).unwrap();
+        let (mut track, signature) = (Track::new(cx, statement), VoteSignature([0; 48]));
+        let [first, second] = [(); 2].map(|()| {
+            track.attempt(cx, statement, signature);
+            reached(cx)
+        });
+        assert!(first.is_subset(&second));
+        let layout = cx.schedule.layout(1);
+        let from = cx.peers.all().find(|&it| it != cx.me && layout.neighbours(cx.me).all(|peer| peer != it));
+        let signers = Signers::of(cx.params.nodes, []);
+        let certificate =
+            Message::Certificate(Aggregate { statement: statement.clone(), signers, signature });
+        forward(cx, 1, &certificate, from.unwrap(), ONE_HOP_NODES_MAX);
+        [first.len(), second.len(), reached(cx).len()]
+    }
+
+    #[test]
+    fn only_the_first_attempts_of_a_busy_valley_with_voters_to_spare_take_fewer_ways() {
+        assert_eq!(ways(&mut node(64, 48), &SEAL), [4, 8, 2]);
+        assert_eq!(ways(&mut node(64, 48), &TIMEOUT), [8; 3]);
+        assert_eq!(ways(&mut node(64, 43), &SEAL), [8; 3]);
+        assert_eq!(ways(&mut Context { is_busy: false, ..node(64, 48) }, &SEAL), [8; 3]);
+        assert_eq!(ways(&mut node(31, 31), &SEAL), [6; 3]);
+    }
+
+    #[test]
+    fn two_levels_take_fewer_ways_with_a_fifth_to_spare_or_with_full_processors() {
+        assert_eq!(ways(&mut node(130, 130), &SEAL), [5, 9, 5]);
+        let mut depleted = node(130, 98);
+        assert_eq!(ways(&mut depleted, &SEAL), [9; 3]);
+        depleted.timers.slack = Time::from_millis(100);
+        assert_eq!(ways(&mut depleted, &SEAL), [5, 9, 5]);
     }
 }

@@ -6,6 +6,10 @@ use std::time::Duration;
 /// size votes are aggregated in one level, and this is also how many nodes a new certificate is sent to.
 pub(crate) const ONE_HOP_NODES_MAX: usize = 128;
 
+/// From this size on, half a sample is four aggregators. With a third of all nodes lying, one such in 81 has no correct one,
+/// which costs a second attempt.
+pub(crate) const THRIFTY_NODES_MIN: usize = 32;
+
 /// The root aggregators in one sample. With a third of all nodes lying, one sample in 750 has no correct one.
 pub(crate) const ROOT_AGGREGATORS: usize = 6;
 
