@@ -57,6 +57,9 @@ pub(crate) const VERIFIED_SENSORS_MAX: usize = 4096;
 pub(crate) const SHORTCUT_NODES_MAX: usize = 16;
 pub(crate) const SHORTCUT_TRIP_MIN: Duration = Duration::from_millis(100);
 
+/// A busy valley with room takes them from this usual round trip on. That cuts a third of the wait, for twice the datagrams.
+pub(crate) const BUSY_SHORTCUT_TRIP_MIN: Duration = Duration::from_millis(45);
+
 /// Those shards may take no longer than this to leave, nor longer than half a hop.
 pub(crate) const SHORTCUT_SENDING_MAX: Duration = Duration::from_millis(100);
 

@@ -36,6 +36,14 @@ fn authors_change_in_time_on_round_trips_of_300_ms() {
     assert!(worst_ms < 3000, "{worst_ms} ms");
 }
 
+/// A reading crossed seven hops, and the slow seals lengthened the pace too.
+#[test]
+fn a_busy_small_valley_with_hops_of_25_ms_saves_a_reading_in_less_than_seven() {
+    let rest = "load = { sensors = 1000 }\nnetwork = { delay_ms = [25, 25], jitter_ms = 0 }";
+    let median_ms = usual_ms(&scenario(16, 3, rest), 1, |report| report.saved_ms.p50);
+    assert!(median_ms < 7 * 25, "{median_ms} ms");
+}
+
 /// Each pause was taken for a death, and so cost a change of author.
 #[test]
 fn authors_that_keep_pausing_are_waited_for_on_long_round_trips() {
