@@ -65,8 +65,10 @@ use crate::scenario::{Effect, Scenario};
 const BOOT_PATIENCE: Duration = Duration::from_secs(240);
 /// From the moment when all are ready until the load starts: time for the readers to connect.
 const RUN_UP: Duration = Duration::from_millis(500);
-/// Threads for sensors, and as many for readers, at most. With few, a busy machine starves all sensors at once.
+/// Threads for readers at most. Sensors get as many, or one for each so many nodes if that is more. A full machine gives each
+/// thread no more time than it gives a node, and a node's sensors take about a sixteenth of that.
 const WORKERS_MAX: usize = 16;
+const NODES_PER_SENSOR_THREAD: usize = 8;
 
 /// Where and when a drill runs.
 #[derive(Debug, Clone, clap::Args)]
@@ -161,7 +163,8 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
     let radios = Radios::new(scenario, sign.clone(), seals.clone());
     let mut errands = Errands::default();
     // One stretch for each thread, so that no single one has all the signing to do.
-    for stretch in machines.stretches(stage.runtime.metrics().num_workers()) {
+    let threads = stage.runtime.metrics().num_workers().max(machines.here().len() / NODES_PER_SENSOR_THREAD);
+    for stretch in machines.stretches(threads) {
         let inbox = errands.add(stretch.clone());
         let load = Load::new(scenario, stretch, sign.clone(), epoch.as_millis() as u64);
         let (http, network) = (Http::new(seals.roster()).following(&seals), cues.network.subscribe());
