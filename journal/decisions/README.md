@@ -184,6 +184,7 @@ In the order of their writing: the later ones revise the earlier.
 | [officers-statements](officers-statements.md) | How do rules, maintenance and corrections get into the log, so that no stolen key can open a gate? |
 | [overflowing-rounds](overflowing-rounds.md) | Why does a flood fall off a cliff when processors fill? |
 | [skimming](skimming.md) | Does a node need a step for every datagram? |
+| [fewer-ways](fewer-ways.md) | Can a round take fewer datagrams, and what is the work when cores are full? |
 | [vacant-lanes](vacant-lanes.md) | Could a round go on with whichever lanes are well? |
 | [streams](streams.md) | Should readings travel outside the slots? |
 | [the-shift-on-the-page](the-shift-on-the-page.md) | How does the page show past alerts and who answered them, and keep a node under 128 MB? |

@@ -75,7 +75,7 @@ A swarm of 486 seeds from 700000 broke no promise with skims. These tests failed
 | Test | What the trace showed |
 |---|---|
 | Nodes that are put back to before an edge | The one node that knew better lived for 0.1 s. That was time to show the edge, but not to hand over the log up to it. So the node had no machine at all, where the test looked for one with a lost journal. It now allows that at 0.1 s, and has a fourth seed |
-| Liars that answer late throttle no node | It had passed by its seed. Among ten nodes in two sites, some node was throttled in 11 of 24 seeds with skims, and in 6 of 20 without. A site's first reply speaks for all its nodes, and is a liar's when the probes to its one or two correct nodes are lost. In half the cases that site was the asker's own |
+| Liars that answer late throttle no node | It had passed by its seed. Among ten nodes in two sites, some node was throttled in 11 of 24 seeds with skims, and in 7 of 24 without. A site's first reply speaks for all its nodes, and is a liar's when the probes to its one or two correct nodes are lost. In six of ten cases that site was the asker's own |
 | `fickle` finds an occasion | It had failed once with skims and wider shortcuts together. It passes with skims alone, and we did not trace that failure |
 
 ## A small valley with delay

@@ -297,6 +297,7 @@ mod tests {
 
     use super::*;
     use crate::aggregation::forward;
+    use crate::peers::outbox::Outbox;
 
     const SEAL: Statement = Statement::Seal(Head { round: 1, size: 0, root: [0; 32] });
     const TIMEOUT: Statement = Statement::Timeout { lane: 0, term: 0, round: 1 };
@@ -319,6 +320,7 @@ mod tests {
         // A node sends nothing to itself, so this one is no aggregator.
         let route = cx.schedule.route(statement);
         cx.me = cx.peers.all().find(|&it| route.aggregators(it, 0).all(|peer| peer != it)).unwrap();
+        cx.outbox = Outbox::new(cx.me, cx.now);
         let (mut track, signature) = (Track::new(cx, statement), VoteSignature([0; 48]));
         let [first, second] = [(); 2].map(|()| {
             track.attempt(cx, statement, signature);
