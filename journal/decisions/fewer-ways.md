@@ -73,5 +73,5 @@ Seed 1's thrifty runs also had longer retries and batches, and all but its first
 At 1,090 readings a second the same valley fell off the cliff, to a p99 of 32 s. Yet rounds were sealed in 0.65 s, no vertex was full, and they carried only half of the load. The rest had not left the drill.
 A full machine gives each thread an equal share, and the gauges of 44 nodes had one thread. In a second run each such thread ran for 91 ms a second and waited for 853, even with the nodes at a lower priority.
 
-A drill now has a thread of gauges for each eight nodes, where it had 16 at most.
+A drill now has a thread of gauges for each eight nodes, where it had one for each core and 16 at most. The same run then had a p99 of 15 s, and the one at 590 a second 4.4 s. What is left is three cores that are too few.
 **That mends the measure, and makes no node quicker.** It may be what [held 700 nodes back](slowing-down.md#why-700-miss) on cores that were 83% busy, and a part of the 14 s of 1,000.

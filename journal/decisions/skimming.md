@@ -95,6 +95,9 @@ Simplex's real nodes have a median of 134 ms, for 2,265 kB/s and 488 ms/s.
 **The product takes the direct ways from a usual round trip of 45 ms,** while the valley is busy and a node has room on its link and its processor. It goes by the round trip without any queue, since shortcuts would lengthen one.
 A simulated trial of direct ways from 45 ms took the median from 240 to 156 ms, and the p99 from 372 to 191. A node sent 1,625 datagrams a second for 815, and 474 kB/s for 290. Simplex's median is still missed by a sixth.
 
+Ten real nodes with 400 gauges took turns on three busy cores. Their medians were 248, 257 and 280 ms before, and 179, 182 and 199 after. The p99s were 367, 432 and 489, against 281, 290 and 280. A node sent 1.7 times the bytes, for up to a tenth more processor time.
+Sixteen real nodes at the full load found no room on that machine, and so seldom took the direct ways. Their medians were 502, 644 and 453 ms before, and 640, 904 and 375 after, in step with each run's wait for the cores. So that row has no real figure.
+
 ## A head's vote on the next echo
 
 This was not built. A round has two waves of votes, each with a signature, a pairing, about 22 datagrams sent and about a third of the wake-ups.
