@@ -320,7 +320,7 @@ mod tests {
         // A node sends nothing to itself, so this one is no aggregator.
         let route = cx.schedule.route(statement);
         cx.me = cx.peers.all().find(|&it| route.aggregators(it, 0).all(|peer| peer != it)).unwrap();
-        cx.outbox = Outbox::new(cx.me, cx.now);
+        cx.outbox = Outbox::new(cx.me, Default::default(), cx.now);
         let (mut track, signature) = (Track::new(cx, statement), VoteSignature([0; 48]));
         let [first, second] = [(); 2].map(|()| {
             track.attempt(cx, statement, signature);
