@@ -9,8 +9,7 @@ use crate::context::Progress;
 use crate::mempool::author;
 use crate::safety::order::OVERLAP;
 use crate::tuning::{
-    BARE_YIELD_SHARE, FIRST_YIELD_SHARE, REST_MIN, SEAL_VOTES_MAX, YIELD_MIN, crowded_bytes,
-    unsealed_rounds_max,
+    BARE_YIELD_SHARE, FIRST_YIELD_SHARE, REST_MIN, YIELD_MIN, crowded_bytes, unsealed_rounds_max,
 };
 use crate::wire::vertex::{Seat, Vertex};
 use crate::wire::vote::{Lane, Slot, Stage, Statement};
@@ -184,7 +183,8 @@ impl Machine {
         // rounds before the limit are left for the true head.
         let guessed = readied.last().map_or(0, |(round, _)| round);
         let newest = guessed.min(dag.sealed() + unsealed_rounds_max(&cx.params)).max(ledger.decided());
-        let is_voted = |&round: &Round| round == dag.sealed() + 1 || round + SEAL_VOTES_MAX > newest;
+        // One seal covers all before it, and nodes differ by the rounds in flight.
+        let is_voted = |&round: &Round| round == dag.sealed() + 1 || round + OVERLAP >= newest;
         let heads = (dag.sealed() + 1..=newest).filter(is_voted).filter_map(|round| ledger.head(round));
         let mut votes = Vec::new();
         for head in heads.filter(|_| self.checkpoints.cover_fetches()) {

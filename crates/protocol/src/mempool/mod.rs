@@ -139,7 +139,8 @@ impl Mempool {
         // Entries behind a hole wait for this one, and must not keep it out.
         let held = run.filter(|_| entry.follows(reach)).map_or(held, |run| run.place_after(reach));
         let room = if self.len < self.capacity / 2 { RUN_ENTRIES_MAX } else { FAIR_RUN_ENTRIES };
-        let early = EARLY_ENTRIES_MAX * entry.reading_count().max(1) as u64;
+        // Requests overtake each other, so an entry may be a vertex ahead of its predecessors.
+        let early = (SENSOR_ENTRIES_MAX * entry.reading_count().max(1)) as u64;
         if run.is_some_and(|run| run.rival(entry).is_some()) || reach == last && entry.follows(last) {
             Ok(())
         } else if entry.number() > reach + early && !entry.follows(reach) {

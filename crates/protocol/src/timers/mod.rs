@@ -164,7 +164,8 @@ impl Timers {
 
     /// The same in an author's first rounds, where most splits are: time for the last node to get a vertex, and to vote.
     pub(crate) fn first_certificate_timeout(&self) -> Time {
-        let slowest = self.votings().fold(Time::ZERO, Time::max).min(LONE_VOTING_MAX);
+        // One slow certificate may be the first sign of a slow disk, or may have spanned an outage.
+        let slowest = self.votings().fold(Time::ZERO, Time::max).min(SAMPLE_LIFE / 2);
         self.vertex_timeout() + self.split_timeout().max(slowest * 5 / 4)
     }
 
@@ -218,7 +219,7 @@ impl Timers {
     /// Notes how long after this node's echoes of a round their first certificate came.
     pub(crate) fn voted(&mut self, took: Time) {
         self.votings.rotate_right(1);
-        self.votings[0] = (took.min(VOTING_MAX), self.watched_at);
+        self.votings[0] = (took.min(SAMPLE_LIFE), self.watched_at);
     }
 
     /// Notes that this node was dismissed before it had echoed its own vertex. The others are quicker than it thought,

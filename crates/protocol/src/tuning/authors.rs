@@ -19,16 +19,12 @@ pub(crate) const DISTRUST_ROUNDS: Round = 64;
 /// a few would delay most entries. A third slow one that is not made up for costs the author its lane.
 pub(crate) const SLOW_WEIGHT: u32 = 6;
 
-/// An entry counts as censored when it is left out for so long, and for this many rounds with room for it. The time
+/// An entry counts as censored when it is left out for so long, and by as many rounds with room for it as are in flight. The time
 /// follows the network between these bounds: a second on good links, so that censors are gone within three.
 pub(crate) const WRONGED_AFTER: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(2);
-pub(crate) const WRONGED_ROUNDS: u32 = 3;
 
 /// A crowded round counts this many times less, since its authors may be honest.
 pub(crate) const CROWDED_DISCOUNT: u32 = 13;
-
-/// It is pleaded once it has waited for the least of those times, and through this many rounds that could have taken far more.
-pub(crate) const PLEA_ROUNDS: u32 = 4;
 
 /// No plea ends a term that is younger. Liars can plead without cause, so this is how often they can have a lane's correct
 /// author dismissed.

@@ -28,9 +28,6 @@ pub(crate) fn queue_entries_min(params: &Params) -> usize {
     if is_heavy(params) { mempool_entries_max(params) / 2 } else { RUN_ENTRIES_MAX }
 }
 
-/// How far a reading may run ahead of its predecessors, which requests that overtake each other do.
-pub(crate) const EARLY_ENTRIES_MAX: u64 = 512;
-
 /// Sensors remembered as having signed two payloads for one number. It bounds memory, and any more go unreported.
 pub(crate) const EQUIVOCATORS_MAX: usize = 256;
 

@@ -29,9 +29,6 @@ pub(crate) const SEAL_RETRIES: u32 = 8;
 /// stall costs no more traffic.
 pub(crate) const READY_ROUNDS_MAX: Round = 9;
 
-/// The newest rounds whose seals are voted for, beside the oldest. One seal covers all before it.
-pub(crate) const SEAL_VOTES_MAX: Round = 4;
-
 /// Rounds are kept this long behind the seal, so that a peer that just missed one need not fetch the log.
 pub(crate) const KEEP_MS: u32 = 1500;
 pub(crate) const KEEP_ROUNDS_MAX: Round = 16;

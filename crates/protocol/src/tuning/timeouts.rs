@@ -6,7 +6,7 @@ use std::time::Duration;
 pub(crate) const ROUND_TRIP_FIRST: Duration = Duration::from_millis(60);
 
 /// A measurement is dropped after this long. Otherwise a peer that died while the network was fast would keep the
-/// estimate of the round trip low.
+/// estimate of the round trip low. A vote or a seal that takes longer has waited out an outage.
 pub(crate) const SAMPLE_LIFE: Duration = Duration::from_secs(4);
 
 /// The estimate may exceed three of the quickest round trips by this much, since on a local network those are near
@@ -38,12 +38,6 @@ pub(crate) const SEAL_ROUND_TRIPS: u32 = 4;
 
 /// The most that seals count for beyond that, since liars can slow them.
 pub(crate) const STRAIN_MAX: Duration = Duration::from_secs(1);
-
-/// The slowest quorum that a node waits for without doubling its waits.
-pub(crate) const VOTING_MAX: Duration = Duration::from_secs(4);
-
-/// The most that one slow certificate counts for. It may be the first sign of a slow disk, or may have spanned an outage.
-pub(crate) const LONE_VOTING_MAX: Duration = Duration::from_secs(2);
 
 /// The longest wait of its own for the processor that a node allows for. It forgets that much in four times as long.
 pub(crate) const LATENESS_MAX: Duration = Duration::from_millis(500);
