@@ -25,6 +25,8 @@ Lurkers in most lanes were never stragglers, since two lanes had to be ahead. [T
 In 18 seeds of `small-lurk`, 9 missed before, with a median p99 of 3.1 s and a worst of 4.6 s, and half of all readings waited 1.4 s. Now 7 miss, with a median p99 of 2.8 s, and half of all readings wait 0.8 s. But the worst seed took 6.8 s, and was not traced. Each dismissal is a new chance for a lurker.
 Neither rule applies to full vertices, so they are no defence against `ambush`. A shorter timeout for living authors [was tried and dropped](bug-t17-liars-on-thin-links.md#what-was-tried).
 
+Gauges also [stayed with their lying homes](../decisions/lying-homes.md) once the lag was over 0.9 s. That is mended, but the first readings after a betrayal are still late.
+
 ## The test
 
 [`small-ambush`](../../scenarios/known-issues/small-ambush.toml) and [`small-lurk`](../../scenarios/known-issues/small-lurk.toml) are expected failures.

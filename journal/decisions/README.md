@@ -186,5 +186,6 @@ In the order of their writing: the later ones revise the earlier.
 | [skimming](skimming.md) | Does a node need a step for every datagram? |
 | [fewer-ways](fewer-ways.md) | Can a round take fewer datagrams, and what is the work when cores are full? |
 | [vacant-lanes](vacant-lanes.md) | Could a round go on with whichever lanes are well? |
+| [lying-homes](lying-homes.md) | Why did gauges stay with lying nodes in a slow log, and where do a siege's seconds go? |
 | [streams](streams.md) | Should readings travel outside the slots? |
 | [the-shift-on-the-page](the-shift-on-the-page.md) | How does the page show past alerts and who answered them, and keep a node under 128 MB? |
