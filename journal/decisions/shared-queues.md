@@ -96,7 +96,7 @@ Neither of the first two is enough alone. One round at a time needs no rate, so 
 | Keep a node from cutting its own rate while it is throttled | No gain |
 | Stamps among 60 nodes in four sites on 3 Mbit/s | 8 to 9 s against 19 s, which still misses. They stay off above 48 nodes, where wide surveys give 19 s with either throttle |
 
-A stamp travels as the token of a `Clock` reply that nobody asked for, which older nodes ignore. A message of its own would be three bytes shorter, and was left out so that stamps alone would not cost every valley a new protocol.
+In these runs a stamp travelled as the token of a `Clock` reply, in ten bytes, which older nodes ignore. Since the wire changed for other reasons, it is now a message of six to nine bytes.
 
 ### Three more faults
 

@@ -48,4 +48,4 @@ pub use safety::salvage::{
 };
 pub use storage::*;
 pub use tuning::is_worth_a_checkpoint;
-pub use wire::{PAYLOAD_BYTES_MAX, Rejected, coding, envelope, link, message, stamp, vertex, vote};
+pub use wire::{PAYLOAD_BYTES_MAX, Rejected, coding, envelope, link, message, vertex, vote};

@@ -13,7 +13,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidewatch_proof::{Entry, NodeId, Params, Round};
 use tidewatch_protocol::message::Message;
-use tidewatch_protocol::stamp::Stamp;
 use tidewatch_protocol::vote::{Choice, Slot, Stage, Statement};
 use tidewatch_protocol::{Engine, Fork, Input, Machine, Refusal, Rejected, Setup, Status, Time, View};
 
@@ -243,7 +242,7 @@ impl Puppet {
                         assert_eq!(first, choice, "two {stage:?} votes in round {round}, lane {lane}");
                     }
                 }
-                if Stamp::of(&message).is_none() {
+                if !matches!(message, Message::Stamp(_)) {
                     self.said.push((to, message));
                 }
             }

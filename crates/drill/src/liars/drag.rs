@@ -6,8 +6,7 @@
 
 use tidewatch_proof::NodeId;
 use tidewatch_protocol::Time;
-use tidewatch_protocol::message::{Hop, Message};
-use tidewatch_protocol::stamp::Stamp;
+use tidewatch_protocol::message::{Hop, Message, Stamp};
 
 use super::{Kit, Trick};
 
@@ -19,10 +18,10 @@ pub(super) struct Drag;
 impl Trick for Drag {
     fn say(&mut self, kit: &mut Kit, to: NodeId, message: Message) {
         // Its stamps seem to have waited, seem mostly lost, and tell of a queue.
-        if let Some(stamp) = Stamp::of(&message) {
+        if let Message::Stamp(stamp) = message {
             let returned = stamp.returned.map(|(ms, held)| (ms.wrapping_sub(BATCH_MS as u16), held));
             let stamp = Stamp { number: stamp.number.wrapping_mul(4), returned, is_queued: true, ..stamp };
-            return kit.send(to, &stamp.message());
+            return kit.send(to, &Message::Stamp(stamp));
         }
         let at = match &message {
             Message::Shard(Hop::GroupRelay | Hop::Push, ..) | Message::Bare(_) => return kit.lied(),

@@ -28,6 +28,7 @@ impl Agenda {
             | Message::Certificate(_)
             | Message::Offer(_)
             | Message::Taken(..)
+            | Message::Stamp(_)
             | Message::Probe(_)
             | Message::Probed { .. } => {}
             _ => self.press(),

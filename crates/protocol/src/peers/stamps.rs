@@ -7,7 +7,7 @@ use tidewatch_proof::NodeId;
 
 use crate::Time;
 use crate::tuning::*;
-use crate::wire::stamp::{HELD_UNIT, Stamp};
+use crate::wire::message::Stamp;
 
 #[derive(Default)]
 pub(crate) struct Stamps {
@@ -51,7 +51,7 @@ impl Stamps {
         let number = exchange.sent.1.wrapping_add(1);
         exchange.sent = (now, number);
         let held = |(clock_ms, at): (u16, Time)| {
-            Some((clock_ms, ((now - at).as_millis() / HELD_UNIT.as_millis()).try_into().ok()?))
+            Some((clock_ms, ((now - at).as_millis() / Stamp::HELD_UNIT.as_millis()).try_into().ok()?))
         };
         let returned = exchange.owed.take().and_then(held);
         Some(Stamp { number, clock_ms: now.as_millis() as u16, returned, is_queued: now < self.queued_until })
@@ -78,7 +78,7 @@ impl Stamps {
         exchange.owed = Some((stamp.clock_ms, now));
         let ((clock_ms, held), now_ms) = (stamp.returned?, now.as_millis() as u64);
         let sent_at = Time::from_millis(now_ms.checked_sub((now_ms as u16).wrapping_sub(clock_ms).into())?);
-        let trip = (now - sent_at).checked_sub(HELD_UNIT * held.into())?;
+        let trip = (now - sent_at).checked_sub(Stamp::HELD_UNIT * held.into())?;
         // Anything else is a replay, or is from before a restart.
         let is_new = (exchange.returned_at + STAMP_PAUSE / 2..=exchange.sent.0).contains(&sent_at);
         (is_new && trip < SAMPLE_LIFE * 2).then(|| {

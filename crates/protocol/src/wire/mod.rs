@@ -11,7 +11,6 @@ pub(crate) mod fragments;
 pub(crate) mod frame;
 pub mod link;
 pub mod message;
-pub mod stamp;
 pub(crate) mod ticket;
 pub mod vertex;
 pub mod vote;

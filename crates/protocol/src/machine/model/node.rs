@@ -12,7 +12,6 @@ use super::{LIAR, TrustingKeys};
 use crate::liveness::pace::Pace;
 use crate::safety::order::{Verdict, decide};
 use crate::wire::message::{Answer, Hello, Message};
-use crate::wire::stamp::Stamp;
 use crate::wire::vertex::Vertex;
 use crate::wire::vote::{Aggregate, Choice, Slot, Stage, Statement};
 use crate::{Machine, Phase, Setup, Time};
@@ -152,8 +151,9 @@ impl Node {
         let decode = |(to, payload): (NodeId, Vec<u8>)| {
             Message::decode_all(&payload).unwrap().into_iter().map(move |message| (to, message))
         };
-        let sent =
-            Vec::from_iter(wire.into_iter().flat_map(decode).filter(|(_, it)| Stamp::of(it).is_none()));
+        let sent = Vec::from_iter(
+            wire.into_iter().flat_map(decode).filter(|(_, it)| !matches!(it, Message::Stamp(_))),
+        );
         for (_, message) in &sent {
             if let &Message::Answer(Answer { sound: true, height, .. }) = message {
                 assert!(height >= self.height(), "a node that has signed above round {height} denies it");
