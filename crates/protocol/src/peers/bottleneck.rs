@@ -23,6 +23,7 @@ pub(crate) struct Bottleneck {
     /// The sites, or the nodes of a valley that is small or has none.
     places: Vec<Place>,
     place_of: Vec<usize>,
+    me: NodeId,
     faults: usize,
     /// The nodes of the places that are absent.
     absent: usize,
@@ -101,7 +102,7 @@ impl Place {
 }
 
 impl Bottleneck {
-    pub(crate) fn new(params: &Params, sites: &Sites) -> Self {
+    pub(crate) fn new(params: &Params, sites: &Sites, me: NodeId) -> Self {
         let is_flat = sites.count() == 1 || params.nodes <= STAMPED_NODES_MAX;
         let place_of = (0..params.nodes).map(|at| if is_flat { at } else { sites.of(NodeId(at as u16)) });
         let size = if is_flat { 1 } else { params.nodes };
@@ -123,6 +124,7 @@ impl Bottleneck {
         Self {
             places: places.map(place).collect(),
             place_of: place_of.collect(),
+            me,
             faults: params.faults(),
             absent: 0,
             surveys: Vec::new(),
@@ -216,6 +218,10 @@ impl Bottleneck {
         // A queue lets other datagrams through meanwhile. A peer that was paused sends none, and returns no stamp that has waited.
         let silent = place.silence.end.saturating_sub(place.silence.start.max(sent_at));
         if is_held == Some(true) && place.members.len() == 1 && is_probe && silent > trip * 2 / 3 {
+            return;
+        }
+        // No shared link lies on the way home, so a late reply from there is a liar's.
+        if self.place_of[peer.index()] == self.place_of[self.me.index()] {
             return;
         }
         // A place's first reply may have waited too.
@@ -337,7 +343,7 @@ mod tests {
         fn new(nodes: usize, sites: usize) -> Self {
             let params = Context::first_of(nodes, Time::ZERO).params;
             let sites = Sites::numbered((0..nodes).map(|node| (node * sites / nodes) as u16));
-            let bottleneck = Bottleneck::new(&params, &sites);
+            let bottleneck = Bottleneck::new(&params, &sites, NodeId(0));
             let mut surveyor = Self { bottleneck, rng: ChaCha8Rng::seed_from_u64(1), now: Time::ZERO };
             assert_eq!(surveyor.survey(|_| Some(20)), None);
             surveyor
@@ -394,6 +400,11 @@ mod tests {
             _ => rng.random_bool(1.0 - 0.36 * 0.36).then_some(20),
         };
         assert_eq!((0..100).filter_map(|_| surveyor.survey(&mut trip_ms)).count(), 0);
+    }
+
+    #[test]
+    fn a_nodes_own_site_is_never_held_up() {
+        assert_eq!(Surveyor::new(100, 2).survey(|peer| Some(if peer < 50 { 520 } else { 20 })), None);
     }
 
     #[test]

@@ -69,7 +69,14 @@ fn neither_loss_nor_liars_that_answer_late_throttle_any_node() {
         let rest = format!(
             "load.sensors = 50\nnetwork = {{ loss = 0.2, sites = {sites} }}\nliars = [{{ nodes = 'f', act = ['{act}'] }}]"
         );
-        assert_eq!(watched(&scenario(nodes, 8, &rest)).1, 0, "{nodes} nodes");
+        // A site of five once passed for held up in a third of the seeds.
+        for seed in 1..=if nodes == 10 { 8 } else { 1 } {
+            assert_eq!(
+                watched(&Scenario { seed, ..scenario(nodes, 8, &rest) }).1,
+                0,
+                "{nodes} nodes, seed {seed}"
+            );
+        }
     }
 }
 
