@@ -177,7 +177,7 @@ fn compare(has_period: bool) -> u32 {
         let (rules, rivers) = (example(period, seed >= 48), [(); 4].map(|()| river(rng, seed)));
         let mut watches = Vec::from_iter(rules.rules.iter().map(|rule| Watch::new(rule.clone(), 0)));
         let (mut heard, mut raised) = ([0; 4], BTreeMap::<_, Vec<_>>::new());
-        let (mut simple, mut answers) = ([[[(Unknown, [None; 2]); 4]; 2]; 4], [Unknown; 4]);
+        let (mut simple, mut answers) = ([[[(Unknown, [None; 2]); 4]; 3]; 4], [Unknown; 4]);
         // Whether the simple rule has been unknown since its last alert, and never clear.
         let mut doubted = [None; 4];
         for (index, (gauge, count)) in (0..).zip(in_order(&rivers)) {
@@ -192,19 +192,18 @@ fn compare(has_period: bool) -> u32 {
                     let stood = raised.entry((place, it.gauge)).or_default();
                     updates += u32::from(!it.is_all_clear() && !stood.is_empty());
                     let was_in_doubt = doubted[place].take_if(|_| !it.is_all_clear()) == Some(true);
-                    let [least, most] = simple[place].map(|it| it[gauge].0);
                     let has_fallen =
-                        it.gauge.is_some() && (least.min(most)..=least.max(most)).contains(&Unknown);
+                        it.gauge.is_some() && simple[place].iter().any(|it| it[gauge].0 == Unknown);
                     note(&it, stood, has_fallen || it.gauge.is_none() && was_in_doubt, seed);
                     begins[place] |= !it.is_all_clear();
                 }
             }
             let silent = [0, 1, 2, 3].map(|id| is_silent(&rivers[id][..heard[id]], period, logged(&row)));
             for (place, rule) in rules.rules.iter().enumerate() {
-                let [least, most] = [0, 1].map(|longer| {
-                    // Log time has steps of 5 s, so delays shrink or grow by up to that.
-                    let gain = if rule.window_ms > 0 { [5e3, 15e3][longer] } else { 0.0 };
-                    let window = ((rule.window_ms * (60 + longer as i64) / 60) as f64, gain);
+                // Log time has steps of 5 s, so delays shrink or grow by up to that. The third has fallen first, and is low late.
+                let [least, most, _] = [0, 1, 2].map(|longer| {
+                    let gain = if rule.window_ms > 0 { [5e3, 15e3, 15e3][longer] } else { 0.0 };
+                    let window = ((rule.window_ms * [60, 61, 60][longer] / 60) as f64, gain);
                     let (state, down_since) = &mut simple[place][longer][gauge];
                     if rule.agree.is_some() && is_agreed && was_lost {
                         *state = (*state).max(Unknown);
