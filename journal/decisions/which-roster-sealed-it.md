@@ -51,5 +51,5 @@ The case needs a quorum of stolen keys, and so lies outside the promises. Each c
 | `submit`, Python and readers | They warn, and go on. They keep nothing that could be lost | A line on standard error |
 
 To leave a gauge's rows unsettled was rejected, since one that reaches a single node would never end, and would fill its disk. To exempt a follower that reaches just one node would exempt the very case.
-The sample of 16 is not enough for a gate: with a third of 1,000 nodes dead, it lacks a quorum about 45% of the time, by arithmetic. So a follower doubles its sample after each pause, up to all nodes. It asks anew after ten stale minutes, in which it may have missed a change. Neither of these two has a test, and nor has `submit --entry` beside a forger.
+The sample of 16 is not enough for a gate: with a third of 1,000 nodes dead, it lacks a quorum about 45% of the time, by arithmetic. So a follower takes a quorum of the first 16, 32, 64 and so on, up to all nodes. It asks anew after ten stale minutes, in which it may have missed a change. `submit --entry` beside a forger has no test.
 All-clear documents and the firmware still go by seals alone. And whoever can answer at a quorum of the addresses, as on the path of plain HTTP, passes every one of these checks.

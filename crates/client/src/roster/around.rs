@@ -3,27 +3,22 @@
 //! Whoever has a quorum of retired keys can forge all that is signed. So only the roster's addresses bear witness, and a forger
 //! must hold a quorum of those too, or keep all the others silent.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
-use tidewatch_proof::{NodeId, Params, Receipt, Roster, SensorId};
+use tidewatch_proof::{NodeId, Receipt, Roster, SensorId};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
+use super::canvass::{SAMPLE, canvass, quorum_of};
 use super::{Claim, Currency, STATUS_TIME_MAX, TRANSITION_TIME_MAX};
 use crate::{ReadError, Reader};
 
-/// So many nodes at random stand for a larger valley, since a thin link cannot spare hundreds of requests.
-const SAMPLE: usize = 16;
 /// How long a start waits for a quorum of them. A reader must work in an outage too.
 const WAIT_MAX: Duration = Duration::from_secs(2);
 /// How often a node is asked, after pauses that double. That spans a month.
 const TRIES: u32 = 20;
-/// The first pause and the longest of a reader that cannot do without the answer.
-const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
 
 /// What the nodes of the reader's present roster have said.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,50 +66,26 @@ impl Reader {
         self.is_shown_current.load(SeqCst)
     }
 
-    /// Asks until a quorum knows of no later roster. The sample doubles after each pause, since the first may hold more than its
-    /// share of dead nodes. To draw a new one would give a forger a new chance each time.
+    /// Asks until a quorum knows of no later roster. The sample grows, since the first may hold more than its share of dead nodes.
     pub async fn until_shown_current(&self) {
         let mut rosters = self.seals.rosters();
         loop {
-            let roster = rosters.borrow_and_update().clone();
+            let (roster, order) = (rosters.borrow_and_update().clone(), self.order());
+            let ask = async |place: usize| match self.word_of(order[place], &roster).await {
+                Verdict::Closed => None,
+                word => Some(word == Verdict::Current),
+            };
             tokio::select! {
                 biased;
                 _ = rosters.changed() => {}
-                () = self.ask_ever_more(&roster) => return,
+                () = canvass(roster.params(), order.len(), ask) => return,
             }
-        }
-    }
-
-    async fn ask_ever_more(&self, roster: &Roster) {
-        let (order, mut words) = (self.order(), FuturesUnordered::new());
-        // The nodes that have borne witness, or whose answers are awaited.
-        let (mut engaged, mut witnesses) = (BTreeSet::new(), 0);
-        let (mut size, mut pause, mut widen_at) =
-            (SAMPLE.min(order.len()), PAUSES.0, Instant::now() + PAUSES.0);
-        loop {
-            let idle = order[..size].iter().filter(|node| engaged.insert(**node));
-            words.extend(idle.map(|&node| async move { (node, self.word_of(node, roster).await) }));
-            loop {
-                tokio::select! {
-                    Some((node, word)) = words.next() => match word {
-                        Verdict::Current => witnesses += 1,
-                        Verdict::Closed => return std::future::pending().await,
-                        _ => _ = engaged.remove(&node),
-                    },
-                    () = sleep_until(widen_at) => break,
-                }
-                if witnesses >= quorum_of(size, roster) {
-                    return;
-                }
-            }
-            (size, pause) = ((2 * size).min(order.len()), (2 * pause).min(PAUSES.1));
-            widen_at = Instant::now() + pause;
         }
     }
 
     async fn ask_sample(&self, roster: &Roster, told: &watch::Sender<Verdict>) {
         let sample = Vec::from_iter(self.order().into_iter().take(SAMPLE));
-        let quorum = quorum_of(sample.len(), roster);
+        let quorum = quorum_of(sample.len(), roster.params());
         let tries = |node| {
             Box::pin(stream::unfold(Some(0), move |tried: Option<u32>| async move {
                 let tried = tried.filter(|&it| it < TRIES)?;
@@ -179,8 +150,4 @@ impl Reader {
         };
         self.asked_around.get_or_try_init(ask).await.copied()
     }
-}
-
-fn quorum_of(nodes: usize, roster: &Roster) -> usize {
-    Params { nodes, ..roster.params() }.quorum()
 }

@@ -2,6 +2,7 @@
 
 mod apply;
 mod around;
+mod canvass;
 mod courier;
 mod progress;
 mod tracker;

@@ -13,33 +13,55 @@ const AWAY_MAX: Duration = Duration::from_secs(600);
 pub(super) const UNSHOWN: &str = "too few nodes answer to show that the roster is current: let the follower reach a \
     quorum, or keep its roster up to date and give it --trust-roster";
 
+type Asking = BoxFuture<'static, ()>;
+
 pub(super) struct Witnesses {
-    /// `None` if none are needed.
-    reader: Option<Reader>,
-    asking: Option<BoxFuture<'static, ()>>,
+    /// Begins to ask. It is `None` if no witnesses are needed.
+    ask: Option<Box<dyn Fn() -> Asking + Send + Sync>>,
+    asking: Option<Asking>,
+    /// A view is stale from the start.
     stale_since: Option<Instant>,
 }
 
 impl Witnesses {
     pub(super) fn new(reader: Option<Reader>) -> Self {
-        let asking = reader.clone().filter(|it| !it.is_shown_current()).map(ask);
-        Self { reader, asking, stale_since: None }
+        let Some(reader) = reader else { return Self { ask: None, asking: None, stale_since: None } };
+        let (is_shown, first) = (reader.is_shown_current(), reader.clone());
+        // The questions of the start may have had their answers by the time that the view is fresh.
+        let first = async move {
+            if !first.is_shown_current() {
+                first.until_shown_current().await;
+            }
+        };
+        Self::asking((!is_shown).then(|| first.boxed()), move || {
+            let reader = reader.clone();
+            async move { reader.until_shown_current().await }.boxed()
+        })
     }
 
+    fn asking(asking: Option<Asking>, again: impl Fn() -> Asking + Send + Sync + 'static) -> Self {
+        Self { ask: Some(Box::new(again)), asking, stale_since: Some(Instant::now()) }
+    }
+
+    /// A view can be fresh a moment before that is told.
     pub(super) fn are_lacking(&self) -> bool {
-        self.asking.is_some()
+        self.asking.is_some() || self.ask.is_some() && self.is_away()
+    }
+
+    fn is_away(&self) -> bool {
+        self.stale_since.is_some_and(|since| since.elapsed() > AWAY_MAX)
     }
 
     pub(super) fn note_stale(&mut self) {
         self.stale_since.get_or_insert_with(Instant::now);
     }
 
-    /// A quorum is running, so those that were silent are asked at once.
+    /// Those that have answered still count after a short break, or a link that flaps might never gather enough.
     pub(super) fn note_fresh(&mut self) {
-        let was_away = self.stale_since.take().is_some_and(|since| since.elapsed() > AWAY_MAX);
-        if was_away || self.are_lacking() {
-            self.asking = self.reader.clone().map(ask);
+        if self.is_away() {
+            self.asking = self.ask.as_ref().map(|ask| ask());
         }
+        self.stale_since = None;
     }
 
     /// Ends once they have answered. Nobody is asked in an outage. It is safe to cancel.
@@ -52,6 +74,29 @@ impl Witnesses {
     }
 }
 
-fn ask(reader: Reader) -> BoxFuture<'static, ()> {
-    async move { reader.until_shown_current().await }.boxed()
+#[cfg(test)]
+mod tests {
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[tokio::test(start_paused = true)]
+    async fn they_are_asked_anew_only_after_a_long_absence_and_short_breaks_undo_nothing() {
+        let mut witnesses = Witnesses::asking(None, || sleep(5 * SECOND).boxed());
+        for (away, is_long) in [(AWAY_MAX, false), (AWAY_MAX + SECOND, true)] {
+            witnesses.note_stale();
+            sleep(away).await;
+            assert_eq!(witnesses.are_lacking(), is_long);
+            witnesses.note_fresh();
+            assert_eq!(witnesses.are_lacking(), is_long);
+        }
+        for has_ended in [false, true] {
+            witnesses.note_stale();
+            witnesses.note_fresh();
+            assert_eq!(timeout(3 * SECOND, witnesses.answer()).await.is_ok(), has_ended);
+        }
+        assert!(!witnesses.are_lacking());
+    }
 }
