@@ -53,3 +53,19 @@ The case needs a quorum of stolen keys, and so lies outside the promises. Each c
 To leave a gauge's rows unsettled was rejected, since one that reaches a single node would never end, and would fill its disk. To exempt a follower that reaches just one node would exempt the very case.
 The sample of 16 is not enough for a gate: with a third of 1,000 nodes dead, it lacks a quorum about 45% of the time, by arithmetic. So a follower takes a quorum of the first 16, 32, 64 and so on, up to all nodes. It asks anew after ten stale minutes, in which it may have missed a change. `submit --entry` beside a forger has no test.
 All-clear documents and the firmware still go by seals alone. And whoever can answer at a quorum of the addresses, as on the path of plain HTTP, passes every one of these checks.
+
+### Honest followers, on real nodes
+
+A second reader started followers in a valley of 64 real nodes, and timed their first `clear`. The thin link carried 27 kbit/s, with a queue of 2 s.
+
+| The sample grows | 21 nodes dead, eight followers | 21 stopped, eight followers | All running, one light follower on the thin link |
+|---|--:|--:|--:|
+| Not at all, as before any witnesses were needed | not run | 1.4 to 3.8 s | 13.6 s |
+| By a timer | 0.4 to 1.4 s | 0.5 to 5.1 s | **never, in 35 s** |
+| By its answers (taken) | 1.2 to 1.3 s | 0.8 to 2.3 s | 14.3 s |
+
+Each cell is one run. A timer asks for twice as many answers whenever they are slow, which is what makes them slower. Each break of the view also threw away the witnesses so far. Both were changed together.
+Now 16 requests are under way, and each witness allows 1.625 more. Our first figure was 1.5, which just makes up for a silent third. The requests then died out by chance, and one test of 1,000 nodes took 60 s. The real runs above had that figure.
+In a model of 1,000 nodes with 333 silent, the worst of 150 runs took 31 s with 1.5, and 1 s with 1.625. Where each answer takes 0.3 s of the link, the median is 3 s with either, and the worst 212 and 406 s.
+
+A gauge that reached one node of four logged 60,030 rows from a card of 1 MB, each once, and its spool stayed at 832 kB.
