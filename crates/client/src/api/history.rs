@@ -1,5 +1,6 @@
 //! Reading one sensor's history.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Crest, Dated, Reading, SpanClock, StateProof};
 
@@ -85,7 +86,7 @@ pub struct EntriesQuery {
 }
 
 /// All of a sensor's entries from the index asked for up to `next`. Two of its states prove them.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct SensorEntries {
     /// The entries. There may be none though more follow.

@@ -12,7 +12,7 @@ use tidewatch_proof::{NodeId, Point, Stretch, TimeSpan};
 use tokio::time::timeout;
 
 use super::{Digest, Keep};
-use crate::api::{SENSOR_ENTRIES_MAX, SensorEntries, Side, path};
+use crate::api::{SENSOR_ENTRIES_MAX, Side, path};
 use crate::reader::{ASKED_MAX, Needs, PATIENCE};
 use crate::{HttpError, ReadError, Reader};
 
@@ -127,7 +127,7 @@ impl<'a> Filler<'a> {
         let (path, mut next) = (path::ENTRIES.replace("{sensor}", &sensor.to_string()), Some(indices.start));
         while let Some(from) = next.filter(|_| part.entries.len() as u64 <= part.numbers()) {
             let query = format!("{path}?from={from}&to={}&limit={limit}&attempt={attempt}", indices.end);
-            let mut page: SensorEntries = http.get(node, &query).await?;
+            let mut page = http.entries(node, &query).await?;
             part.unmarked += page.unmarked as usize;
             part.entries.append(&mut page.entries);
             next = page.next.filter(|&next| next > from);

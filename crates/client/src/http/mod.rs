@@ -272,7 +272,20 @@ impl Http {
     /// Has the node get a nonce sealed.
     pub async fn prove(&self, node: NodeId, nonce: &Hash) -> Result<FreshProof, HttpError> {
         let path = path::NONCE.replace("{nonce}", &hex::encode(nonce));
-        let (headers, body) = self.read(node, &path, Form::binary(PROOF_BYTES_MAX)).await?;
+        self.get_binary(node, &path, PROOF_BYTES_MAX).await
+    }
+
+    /// Some of a sensor's entries, at a path with its query.
+    pub(crate) async fn entries(&self, node: NodeId, path: &str) -> Result<api::SensorEntries, HttpError> {
+        self.get_binary(node, path, PAGE_BYTES_MAX).await
+    }
+
+    /// It asks for Borsh, and takes JSON too.
+    async fn get_binary<T>(&self, node: NodeId, path: &str, bytes_max: usize) -> Result<T, HttpError>
+    where
+        T: DeserializeOwned + borsh::BorshDeserialize,
+    {
+        let (headers, body) = self.read(node, path, Form::binary(bytes_max)).await?;
         if is_binary(&headers) { decode_binary(&body) } else { decode(&body) }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tidewatch_client::api::{
     Ahead, AheadQuery, DatedReading, EntriesQuery, HistoryPage, HistoryQuery, LoggedGap, PastState,
@@ -23,6 +23,7 @@ use tidewatch_store::{ReadError, Reader};
 use tokio::time::Instant;
 
 use super::read::Otherwise;
+use super::{binary, wants_binary};
 use crate::failure::{Answer, Failure};
 use crate::service::Api;
 use crate::service::ahead::WAIT;
@@ -90,7 +91,8 @@ pub(super) async fn history(
 
 /// A sensor's entries between two indices, with their log times
 ///
-/// Those between two marks lead from the sensor's state at the first to its state at the second.
+/// Those between two marks lead from the sensor's state at the first to its state at the second. With
+/// `Accept: application/octet-stream` the answer is in Borsh.
 #[utoipa::path(get, path = path::ENTRIES, tag = "read", params(("sensor" = u32, Path), EntriesQuery), responses(
     (status = 200, description = "The first of them", body = SensorEntries),
     (status = 404, description = "The roster has no such sensor, or the log is not that long yet", body = Problem), Otherwise,
@@ -100,6 +102,7 @@ pub(super) async fn entries(
     sensor: Result<Path<SensorId>, PathRejection>,
     query: Result<Query<EntriesQuery>, QueryRejection>,
     recency: Recency,
+    headers: HeaderMap,
 ) -> Result<Response, Failure> {
     let (Query(EntriesQuery { from, to, limit, attempt }), sensor) =
         (query?, api.known(sensor?.0, recency).await?);
@@ -115,10 +118,8 @@ pub(super) async fn entries(
     }
     let first_mark = api.log.first_mark();
     let unmarked = entries.partition_point(|dated| dated.index < first_mark) as u32;
-    api.paced(move |_| {
-        Json(SensorEntries { entries, unmarked, next: (next < to).then_some(next) }).into_response()
-    })
-    .await
+    let page = SensorEntries { entries, unmarked, next: (next < to).then_some(next) };
+    if wants_binary(headers) { Ok(binary(&page)) } else { api.paced(|_| Json(page).into_response()).await }
 }
 
 /// A sensor's state at a past mark, with its proof
