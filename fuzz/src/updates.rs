@@ -29,7 +29,9 @@ static UPDATES: LazyLock<[Update; 2]> = LazyLock::new(|| {
         store.reader(),
         Interest { sensors: SENSORS.into(), from: 1, start: 1, steps: Default::default(), limit: 500 },
     );
-    let update = reader.newest_anchor().and_then(|anchor| reader.update(&interest, &anchor, None));
+    let update = reader.newest_anchor().and_then(|anchor| {
+        reader.update(&interest, &tidewatch_store::Leg::to(&anchor, &interest.sensors), None)
+    });
     [reader.opening(&SENSORS, None), update].map(|it| it.expect("the log has marks"))
 });
 

@@ -49,7 +49,7 @@ impl Archives {
         self.ask_in_turn(remotes, ask).await
     }
 
-    async fn ask_in_turn<T, F>(
+    pub(super) async fn ask_in_turn<T, F>(
         &self,
         remotes: Vec<Arc<Remote>>,
         ask: impl Fn(Arc<Remote>) -> F,

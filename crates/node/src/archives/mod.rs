@@ -7,6 +7,7 @@ mod beginning;
 mod borrow;
 pub(crate) mod checks;
 mod history;
+mod legs;
 pub(crate) mod looks;
 pub(crate) mod peers;
 pub(crate) mod remote;
@@ -41,6 +42,7 @@ pub(crate) struct Archives {
     given: Arc<Roster>,
     /// The archive that last served comes first.
     remotes: Mutex<Vec<Arc<Remote>>>,
+    legs: Mutex<legs::Legs>,
     borrowers: Semaphore,
     searchers: Semaphore,
     pub(crate) statuses: Mutex<Vec<ArchiveStatus>>,
@@ -78,9 +80,9 @@ pub struct ArchiveStatus {
 impl Archives {
     pub(crate) fn new(log: Reader, node: &Node) -> Self {
         let (bridge, given) = (node.bridge.clone(), node.roster.clone());
-        let (remotes, statuses, progress, unchecked_from) = Default::default();
+        let (remotes, legs, statuses, progress, unchecked_from) = Default::default();
         let [borrowers, searchers] = [BORROWERS_MAX, SEARCHERS_MAX].map(Semaphore::new);
-        Self { log, bridge, given, remotes, borrowers, searchers, statuses, progress, unchecked_from }
+        Self { log, bridge, given, remotes, legs, borrowers, searchers, statuses, progress, unchecked_from }
     }
 
     /// `None` while the roster has no retention.

@@ -37,7 +37,7 @@ pub use inspection::Inspection;
 pub use loans::Want;
 pub use reader::{EXCERPT_ENTRIES_MAX, Excerpt, Health, RECENT_ENTRIES_MAX, Reader, Selection};
 pub use scan::{Found, Wanted};
-pub use updates::{Anchor, Interest};
+pub use updates::{Anchor, Interest, Leg};
 pub(crate) use writer::Writer;
 
 /// What the writer shares with its readers.

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tidewatch_proof::{Dated, FreshProof, Mark, Rows, SensorId, StateTree, States, Steps, Update, merkle};
+use tidewatch_proof::{
+    Dated, FreshProof, Hash, Mark, Rows, SensorId, SensorState, StateTree, States, Steps, Update, merkle,
+};
 use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::Reader;
@@ -19,6 +21,26 @@ const ROWS_PER_MARK: usize = 48;
 
 /// A mark's index, and the states under it.
 pub type Anchor = (u64, StateTree);
+
+/// The way to an anchor, as far as a follower's sensors are concerned.
+#[derive(Debug, Clone)]
+pub struct Leg {
+    /// The index of the anchor's mark.
+    pub end: u64,
+    /// The sensors' states there.
+    pub states: Vec<SensorState>,
+    siblings: Vec<Option<Hash>>,
+    /// All their entries on the way, by index, if the caller has them. Below the floor that saves borrowing every piece.
+    pub entries: Option<Vec<Dated>>,
+}
+
+impl Leg {
+    /// One without its entries.
+    pub fn to((end, tree): &Anchor, sensors: &[SensorId]) -> Self {
+        let states = sensors.iter().map(|&sensor| tree.get(sensor)).collect();
+        Self { end: *end, states, siblings: tree.siblings(sensors), entries: None }
+    }
+}
 
 /// What a follower asks for.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -58,21 +80,34 @@ impl Reader {
     pub fn update(
         &self,
         interest: &Interest,
-        (anchor, tree): &Anchor,
+        Leg { end: anchor, states, siblings, entries: given }: &Leg,
         fresh: Option<&FreshProof>,
     ) -> Result<Update, ReadError> {
         let (&Interest { ref sensors, from, start, steps, limit }, lookup) = (interest, &mut self.lookup());
         if from > *anchor || self.shared.view.lock().first_mark.is_none_or(|first| from <= first) {
             return Err(NotSealed);
         }
-        let span = if from < self.floor() { BORROWED_SPAN_MAX } else { SPAN_MAX / sensors.len() as u64 };
-        let active = Vec::from_iter(sensors.iter().copied().filter(|&sensor| tree.get(sensor).index >= from));
-        let (mut entries, mut end) = self.merged(&active, from..(anchor + 1).min(from + span), limit)?;
+        let (span, steps_end) = match from < self.floor() {
+            true => (BORROWED_SPAN_MAX, from.max(start).saturating_add(BORROWED_SPAN_MAX)),
+            false => (SPAN_MAX / sensors.len() as u64, u64::MAX),
+        };
+        let active = sensors.iter().zip(states).filter(|(_, state)| state.index >= from);
+        let active = Vec::from_iter(active.map(|(sensor, _)| *sensor));
+        let first_among = |indices: Range<u64>, limit| match given {
+            Some(all) => {
+                let mut own = all.iter().filter(|it| indices.contains(&it.index));
+                let first = Vec::from_iter(own.by_ref().take(limit).cloned());
+                Ok((first, own.next().map_or(indices.end, |it| it.index)))
+            }
+            None => self.merged(&active, indices.start..indices.end.min(indices.start + span), limit),
+        };
+        let (mut entries, mut end) = first_among(from..anchor + 1, limit)?;
         let (last, _) = lookup.first_mark(end - 1..anchor + 1).ok_or_else(|| lookup.failure())?;
-        let steps = steps_of_time(lookup, steps, from.max(start), last, limit.div_ceil(ROWS_PER_MARK));
+        let most = (limit.div_ceil(ROWS_PER_MARK), steps_end);
+        let steps = steps_of_time(lookup, steps, from.max(start), last, most);
         let (mut marks, last) = steps.ok_or_else(|| lookup.failure())?;
         while end < last {
-            let rest = self.merged(&active, end..last, usize::MAX)?;
+            let rest = first_among(end..last, usize::MAX)?;
             entries.extend(rest.0);
             end = rest.1;
         }
@@ -85,13 +120,13 @@ impl Reader {
 
         let fresh = fresh.filter(|proof| (from..=last).contains(&proof.mark.index));
         marks.extend(fresh.map(|proof| proof.mark.index).into_iter().chain([last]));
-        let unchained = sensors.iter().map(|&sensor| tree.get(sensor)).filter(|state| state.index == 0);
+        let unchained = states.iter().filter(|state| state.index == 0);
         Ok(Update {
             rows: sensors.iter().map(rows_of).collect(),
             states: (last == *anchor).then(|| States {
                 whole: Vec::new(),
                 unchained: unchained.map(|state| state.last).collect(),
-                siblings: tree.siblings(sensors),
+                siblings: siblings.clone(),
             }),
             nonce: fresh.map(|proof| (proof.mark.index, proof.steps.clone())),
             ..self.with_marks(lookup, from, &Vec::from_iter(marks.split_off(&from)))?
@@ -136,13 +171,13 @@ impl Reader {
 }
 
 /// The fewest marks that show how log time has moved from an index to the mark at `last`, and the mark that they lead to. That
-/// is an earlier one if it would take more than `most`.
+/// is an earlier one if it would take more than `most`, or a step from `until` on.
 fn steps_of_time(
     lookup: &mut Lookup,
     steps: Steps,
     from: u64,
     last: u64,
-    most: usize,
+    (most, until): (usize, u64),
 ) -> Option<(BTreeSet<u64>, u64)> {
     let mut marks = BTreeSet::new();
     if from > last {
@@ -151,6 +186,9 @@ fn steps_of_time(
     let time_at = |lookup: &mut Lookup, index| Some(lookup.first_mark(index..index + 1)?.1.time);
     let (mut at, end) = (lookup.first_mark(from..last + 1)?.1.previous?, time_at(lookup, last)?);
     for _ in 0..most {
+        if at >= until {
+            break;
+        }
         marks.insert(at);
         let time = time_at(lookup, at)?;
         if steps.spans(time, end) {

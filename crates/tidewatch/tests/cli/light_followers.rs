@@ -171,6 +171,29 @@ fn floods_that_only_the_archives_hold_are_found_from_any_start() {
 }
 
 #[test]
+fn its_documents_are_a_full_followers_through_dropped_history() {
+    let (mut guided, _, ()) = Guided::with_history(|log| {
+        for minute in 0..120 {
+            let level = [(SensorId(0), 1000 * log.seconds, if minute % 30 == 15 { 3_000 } else { 1_000 })];
+            log.log(&level);
+            log.grow_to(log.size() + 100, 1..7);
+        }
+        log.seconds += 9 * 86_400;
+        log.grow_to(14_500, 1..7);
+    });
+    guided.follow("Bounding the nodes' disks");
+    guided.wait_for_floors(0..4, 10_000);
+    let site = &guided.site;
+    name_gauges(site, [1, 7]);
+    let whole = "follow --rules named.toml --whole-log --alerts whole";
+    let mut followers = [FOLLOW, whole].map(|words| site.spawn(words));
+    followers.iter_mut().for_each(|it| _ = it.wait_for("fresh"));
+    let both = || ["light", "whole"].map(|folder| documents(site, folder));
+    let are_alike = |[light, whole]: [BTreeSet<_>; 2]| (light.len() == 8 && light == whole).then_some(());
+    eventually(|| format!("{:?}", both()), || are_alike(both()));
+}
+
+#[test]
 fn light_is_refused_with_a_rule_over_all_gauges() {
     let refusal = Site::laid_out().fail("follow --light --rules rules.toml", "");
     assert!(refusal.contains("each rule to name its gauges"), "{refusal}");

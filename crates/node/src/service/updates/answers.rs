@@ -2,7 +2,7 @@
 
 use tidewatch_client::api::{PAGE_ENTRIES_MAX, UpdateQuery, Updated};
 use tidewatch_proof::FreshProof;
-use tidewatch_store::{Anchor, Interest, ReadError, Reader};
+use tidewatch_store::{Anchor, Interest, Leg, ReadError, Reader};
 
 /// Up to this much [`work`], a follower counts as level, and is led straight to the newest mark.
 const LEVEL_WORK_MAX: u64 = 1 << 21;
@@ -32,21 +32,23 @@ pub fn level(
     if work(log, query) > LEVEL_WORK_MAX {
         return Ok(alone);
     }
-    let update = log.update(&interest, &log.newest_anchor()?, proof)?;
+    let update = log.update(&interest, &Leg::to(&log.newest_anchor()?, &query.sensors), proof)?;
     let is_whole = update.states.is_some() && update.nonce.is_some() == proof.is_some();
     Ok(is_whole.then(|| Updated::Update(Box::new(update))).or(alone))
 }
 
-/// The opening, or the update toward the next mark whose states are kept. An archive may have given a nearer one.
+/// The opening, or the update toward the next mark whose states are kept. An archive may have given a nearer opening.
 pub fn step(log: &Reader, query: &UpdateQuery, archived: Option<Anchor>) -> Result<Updated, ReadError> {
-    let update = match interest(query) {
-        Some(it) => log.update(&it, &archived.map_or_else(|| log.anchor_from(it.from), Ok)?, None),
-        None => {
-            let anchor = log.anchor_before(query.start.unwrap_or(u64::MAX)).or(archived);
-            log.opening(&query.sensors, anchor.as_ref())
-        }
-    };
-    Ok(Updated::Update(Box::new(update?)))
+    if let Some(from) = query.from {
+        return along(log, query, &Leg::to(&log.anchor_from(from)?, &query.sensors));
+    }
+    let anchor = log.anchor_before(query.start.unwrap_or(u64::MAX)).or(archived);
+    Ok(Updated::Update(Box::new(log.opening(&query.sensors, anchor.as_ref())?)))
+}
+
+/// The update toward a leg's end.
+pub(super) fn along(log: &Reader, query: &UpdateQuery, leg: &Leg) -> Result<Updated, ReadError> {
+    Ok(Updated::Update(Box::new(log.update(&interest(query).ok_or(ReadError::NotSealed)?, leg, None)?)))
 }
 
 fn interest(query: &UpdateQuery) -> Option<Interest> {

@@ -1,4 +1,4 @@
-//! Updates for light followers. The node keeps nothing of a follower between two requests.
+//! Updates for light followers. No answer depends on an earlier request.
 
 pub mod answers;
 
@@ -36,7 +36,12 @@ impl Api {
         if let Some(answer) = if is_quick { self.read(level).await? } else { self.read_old(level).await? } {
             return Ok(answer);
         }
-        match self.archived_anchor(&query).await? {
+        if let Some(from) = query.from.filter(|from| (1..self.log.floor()).contains(from))
+            && let Some(leg) = self.archives.leg(&query.sensors, from).await?
+        {
+            return self.read_old(move |log| answers::along(log, &query, &leg)).await;
+        }
+        match self.archived_opening(&query).await? {
             None if query.from >= Some(self.log.floor()) => {
                 Ok(self.paced(move |api| answers::step(&api.log, &query, None)).await??)
             }
@@ -44,18 +49,16 @@ impl Api {
         }
     }
 
-    /// The states that an archive has for this follower, if the folder has none as near.
-    async fn archived_anchor(self: &Arc<Self>, query: &UpdateQuery) -> Result<Option<Anchor>, Failure> {
-        let (index, side) = match (query.from, query.start, self.log.floor()) {
-            (Some(from @ 1..), _, floor) if from < floor => (from, Side::After),
+    /// The states that an archive has for this follower's start, if the folder has none before that.
+    async fn archived_opening(self: &Arc<Self>, query: &UpdateQuery) -> Result<Option<Anchor>, Failure> {
+        match (query.from, query.start, self.log.floor()) {
             (None, Some(start @ 1..), 1..)
                 if self.paced(move |api| api.log.anchor_before(start).is_none()).await? =>
             {
-                (start, Side::Before)
+                self.archives.states(Point::Index(start - 1), Side::Before).await
             }
-            _ => return Ok(None),
-        };
-        self.archives.states(Point::Index(index - 1), side).await
+            _ => Ok(None),
+        }
     }
 
     /// Whether one of the sensors has an entry for the follower, now or before its connection would look idle.
