@@ -346,21 +346,39 @@ fn a_wrong_clock_hides_no_reading_for_long() {
 
 #[test]
 fn a_first_look_at_gauges_with_right_clocks_reads_only_minutes_of_the_log() {
+    // Three steps read seven pieces at most, and a piece holds 32 s of this log.
+    assert_eq!(steps_of_a_first_look(0), 3);
+}
+
+#[test]
+fn a_first_look_reads_an_hour_back_for_a_slow_clock_in_a_few_steps() {
+    let steps = steps_of_a_first_look(3_600_000);
+    assert!((4..=12).contains(&steps), "{steps}");
+}
+
+/// Over 2,000 s of 31 gauges. The first four have clocks that are so slow, and three of those have long pauses.
+fn steps_of_a_first_look(slow_ms: u64) -> usize {
     let mut node = Node::new();
     for round in 1..=1_000 {
-        let (time, measurements) = (LogTime::from_bits(NOW_S + 2 * round), vec!["level=1".parse().unwrap()]);
-        let reading =
-            Reading { sensor: SensorId(0), number: round, time_ms: time.unix_ms().unwrap(), measurements };
-        let payloads =
-            (0..31).map(|id| Payload::Reading(Reading { sensor: SensorId(id), ..reading.clone() }));
+        let time = LogTime::from_bits(NOW_S + 2 * round);
+        let pause = |id| if id < 4 && slow_ms > 0 { 1_000 - 200 * u64::from(id)..1_000 } else { 0..0 };
+        let reading = |id| Reading {
+            sensor: SensorId(id),
+            number: if round == 1_000 { round - pause(id).count() as u64 } else { round },
+            time_ms: time.unix_ms().unwrap() - if id < 4 { slow_ms } else { 0 },
+            measurements: vec!["level=1".parse().unwrap()],
+        };
+        let payloads = (0..31).filter(|&id| !pause(id).contains(&round)).map(reading).map(Payload::Reading);
         node.log(&(payloads.collect(), Mark { round, dated: round - 1, time, ..Mark::default() }), false);
     }
-    // A piece holds 32 s of this log.
-    let mut pieces = 0..6;
-    assert_eq!(
-        Newest::new(&node.store.reader()).search(Sought::Values, || pieces.next().is_some()),
-        Ok(true)
-    );
+    let (mut newest, mut steps) = (Newest::new(&node.store.reader()), 0);
+    let count = || {
+        steps += 1;
+        true
+    };
+    assert_eq!(newest.search(Sought::Values, count), Ok(true));
+    assert!(newest.gauges().iter().all(|it| it.reading().unwrap().0 + 32 >= node.log.len() as u64));
+    steps
 }
 
 #[test]

@@ -18,14 +18,14 @@ mod gauge;
 mod timing;
 mod track;
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::Range;
 
 use tidewatch_proof::{Kind, LogTime, Round, SensorId, SensorRecord};
 use tidewatch_protocol::PIECE_ENTRIES;
 
 pub use self::gauge::Gauge;
-use self::timing::{AHEAD_MS_MAX, End, LAG_S_MAX, Part};
+use self::timing::{AHEAD_MS_MAX, Datings, End, LAG_S_MAX, Part};
 use self::track::Moment;
 pub use self::track::Row;
 use super::Reader;
@@ -35,6 +35,8 @@ use crate::error::ReadError;
 
 /// How many of a gauge's numbers below the floor are searched for a kind that it may never have measured.
 const BORROWED_NUMBERS_MAX: u64 = 512;
+/// The most pieces that one step back reads. To find its place and its last round's end costs as much as a dozen do.
+const STRIDE_MAX: u64 = 64;
 
 /// The newest of what every gauge has logged, as far as the search has come.
 #[derive(Debug)]
@@ -44,6 +46,9 @@ pub struct Newest {
     /// The log times of the rounds that were read before any mark dated them, each with the last such round.
     undated: BTreeMap<LogTime, Round>,
     gauges: Vec<Gauge>,
+    /// The pieces of the last step back.
+    stepped: Range<u64>,
+    datings: Datings,
 }
 
 /// What a search is to make sure of, for each gauge.
@@ -65,7 +70,14 @@ impl Newest {
     pub fn new(log: &Reader) -> Self {
         let view = log.shared.view.lock();
         let gauges = view.sensors.iter().map(|it| Gauge::unread(it.number, view.sealed_size())).collect();
-        Self { log: log.clone(), end: end_of(&view), undated: BTreeMap::new(), gauges }
+        Self {
+            log: log.clone(),
+            end: end_of(&view),
+            undated: BTreeMap::new(),
+            gauges,
+            stepped: 0..0,
+            datings: Datings::new(),
+        }
     }
 
     /// The size of the log that it tells of.
@@ -97,36 +109,32 @@ impl Newest {
         }
     }
 
-    /// Reads back, a piece at a time, for as long as it `may_go_on`. Returns whether it has found all that is sought.
+    /// Reads back, a step at a time, for as long as it `may_go_on`. Returns whether it has found all that is sought.
     ///
     /// A gauge whose entries cannot be read holds up no other. The error is given once only such gauges are left.
     pub fn search(&mut self, sought: Sought, mut may_go_on: impl FnMut() -> bool) -> Result<bool, ReadError> {
         let (log, mut failure) = (self.log.clone(), None);
-        let mut open = Vec::from_iter((0..self.gauges.len() as u32).map(SensorId));
-        loop {
-            open.retain(|&sensor| self.lacks(sensor, sought));
-            if open.is_empty() {
-                return failure.map_or(Ok(true), Err);
-            }
-            let mut is_open = vec![false; self.gauges.len()];
-            open.iter().for_each(|sensor| is_open[sensor.index()] = true);
-            // Gauges that report together have their entries in the same pieces, so most need no turn of their own.
-            let mut turns = Vec::from_iter(open.drain(..).map(|it| (it, self.gauges[it.index()].read_from)));
-            turns.sort_unstable_by_key(|&(_, (_, index))| Reverse(index));
-            for (sensor, read_from) in turns {
-                if self.gauges[sensor.index()].read_from == read_from {
-                    if !may_go_on() {
-                        return Ok(false);
-                    }
-                    let mut lookup = log.lookup();
-                    if self.step_back(&mut lookup, sensor, &is_open).is_none() {
-                        failure.get_or_insert(lookup.failure());
-                        continue;
-                    }
+        let sensors = (0..self.gauges.len() as u32).map(SensorId);
+        let mut is_open = Vec::from_iter(sensors.clone().map(|sensor| self.lacks(sensor, sought)));
+        // The gauge that has come least far goes next. So gauges soon share their pieces, and most need no turn of their own.
+        let mut turns =
+            BinaryHeap::from_iter(sensors.filter(|it| is_open[it.index()]).map(|it| (u64::MAX, it)));
+        while let Some((queued_at, sensor)) = turns.pop() {
+            let (_, below) = self.gauges[sensor.index()].read_from;
+            is_open[sensor.index()] = self.lacks(sensor, sought);
+            if is_open[sensor.index()] && queued_at == below {
+                if !may_go_on() {
+                    return Ok(false);
                 }
-                open.push(sensor);
+                let mut lookup = log.lookup();
+                if self.step_back(&mut lookup, sensor, &is_open).is_none() {
+                    failure.get_or_insert(lookup.failure());
+                    is_open[sensor.index()] = false;
+                }
             }
+            turns.extend(is_open[sensor.index()].then_some((below, sensor)));
         }
+        failure.map_or(Ok(true), Err)
     }
 
     fn lacks<'a>(&self, sensor: SensorId, sought: Sought<'a>) -> bool {
@@ -152,8 +160,13 @@ impl Newest {
             }
     }
 
-    fn parts(&mut self, lookup: &mut Lookup, piece: u64, from: u64) -> Option<Vec<Part>> {
-        let parts = self.end.parts(lookup, piece, from)?;
+    fn parts(
+        &mut self,
+        lookup: &mut Lookup,
+        indices: Range<u64>,
+        is_wanted: impl Fn(SensorId) -> bool,
+    ) -> Option<Vec<Part>> {
+        let parts = self.end.parts(lookup, indices, is_wanted, &mut self.datings)?;
         for Part { timing, .. } in parts.iter().filter(|part| part.timing.dated.is_none()) {
             let last = self.undated.entry(timing.logged).or_default();
             *last = timing.round.max(*last);
@@ -170,7 +183,9 @@ impl Newest {
             0..0
         };
         for piece in pieces {
-            for Part { entries, timing } in self.parts(&mut lookup, piece, from)? {
+            for Part { entries, timing } in
+                self.parts(&mut lookup, entries_of(piece).start.max(from)..entries_of(piece).end, |_| true)?
+            {
                 for (index, entry) in entries {
                     let id = entry.sensor().index();
                     self.gauges.resize_with(self.gauges.len().max(id + 1), || Gauge::unread(0, 0));
@@ -181,7 +196,8 @@ impl Newest {
         Some(())
     }
 
-    /// Reads the piece that has a gauge's last unread entry, for every open gauge whose last unread entry is there.
+    /// Reads the piece that has a gauge's last unread entry, for every open gauge whose last unread entry is there. While
+    /// each step begins near the last, it takes in twice as many pieces.
     fn step_back(&mut self, lookup: &mut Lookup, sensor: SensorId, is_open: &[bool]) -> Option<()> {
         let (number, below) = self.gauges[sensor.index()].read_from;
         let at_hand = self.log.shared.view.lock().find(sensor, number - 1).filter(|&index| index < below);
@@ -194,13 +210,22 @@ impl Newest {
             return Some(());
         };
         let piece = previous / PIECE_ENTRIES;
-        for Part { entries, timing } in self.parts(lookup, piece, 0)?.into_iter().rev() {
+        let stride = (2 * (self.stepped.end - self.stepped.start)).clamp(1, STRIDE_MAX);
+        let is_walking = piece.abs_diff(self.stepped.start) <= 4 * STRIDE_MAX;
+        let floor = (self.log.floor() / PIECE_ENTRIES).min(piece);
+        let first = if is_walking { (piece + 1).saturating_sub(stride).max(floor) } else { piece };
+        let is_wanted = |writer: SensorId| is_open.get(writer.index()) == Some(&true);
+        let mut read = |first| self.parts(lookup, entries_of(first).start..entries_of(piece).end, is_wanted);
+        // An earlier piece that is damaged may be of no concern to this gauge.
+        let parts = Some(first).filter(|_| first < piece).and_then(&mut read).or_else(|| read(piece))?;
+        self.stepped = first..piece + 1;
+        for Part { entries, timing } in parts.into_iter().rev() {
             for (index, entry) in entries.into_iter().rev() {
                 let gauge = self.gauges.get_mut(entry.sensor().index())?;
                 let (number, below) = gauge.read_from;
                 let is_next =
                     index == previous || entry.number() + 1 == number || below <= entries_of(piece).end;
-                if index < below && is_next && is_open[entry.sensor().index()] {
+                if index < below && is_next {
                     gauge.take_earlier(index, &entry, timing);
                 }
             }

@@ -1,15 +1,24 @@
 //! When entries were logged, and so which of their dates can be true.
 
-use tidewatch_proof::{Entry, LogTime, Mark, Reading, Round};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tidewatch_proof::{Entry, LogTime, Mark, Reading, Round, SensorId};
+use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::track::{Moment, Stamp, Standing};
-use crate::log::layout::entries_of;
 use crate::log::lookup::Lookup;
 
 /// A reading that is dated further after it was logged is from a wrong clock.
 pub(super) const AHEAD_MS_MAX: u64 = 120_000;
 /// A round whose log time lags by more than this followed an outage, and counts as logged so long before it was dated.
 pub(super) const LAG_S_MAX: u64 = 300;
+
+const DATINGS_MAX: usize = 256;
+
+/// Runs of rounds that one mark was the first to date, by their last: their first, and that mark's time. The search for such a
+/// mark reads up to a hundred pieces.
+pub(super) type Datings = BTreeMap<Round, (Round, LogTime)>;
 
 /// The sealed log at one moment.
 #[derive(Debug, Clone, Default)]
@@ -57,7 +66,7 @@ impl Timing {
     }
 }
 
-/// Those of a round's entries that lie in one piece.
+/// Those of a round's entries that were read together.
 pub(super) struct Part {
     pub(super) entries: Vec<(u64, Entry)>,
     pub(super) timing: Timing,
@@ -68,11 +77,21 @@ impl End {
         self.newest_mark.as_ref().map_or(LogTime::NONE, |(_, mark)| mark.time)
     }
 
-    /// The sensors' sealed entries in a piece from an index on, round by round.
-    pub(super) fn parts(&self, lookup: &mut Lookup, piece: u64, from: u64) -> Option<Vec<Part>> {
-        let (mut rounds, mut entries) = (Vec::new(), Vec::new());
-        let all = entries_of(piece).zip(lookup.entries_or_loan(piece)?);
-        for (index, entry) in all.filter(|(index, _)| (from..self.size).contains(index)) {
+    /// The wanted sensors' sealed entries among some indices, round by round.
+    pub(super) fn parts(
+        &self,
+        lookup: &mut Lookup,
+        indices: Range<u64>,
+        is_wanted: impl Fn(SensorId) -> bool,
+        datings: &mut Datings,
+    ) -> Option<Vec<Part>> {
+        let (mut rounds, mut entries, mut all) = (Vec::new(), Vec::new(), Vec::new());
+        for piece in indices.start / PIECE_ENTRIES..indices.end.div_ceil(PIECE_ENTRIES) {
+            all.extend(lookup.skim_for(piece, |writer| writer == SensorId::LEDGER || is_wanted(writer))?);
+        }
+        for (index, entry) in
+            all.into_iter().filter(|(index, _)| indices.contains(index) && *index < self.size)
+        {
             match entry.mark() {
                 Some(mark) if !entries.is_empty() => rounds.push((std::mem::take(&mut entries), Some(mark))),
                 None if entry.is_of_sensor() => entries.push((index, entry)),
@@ -80,21 +99,19 @@ impl End {
             }
         }
         rounds.extend((!entries.is_empty()).then_some((entries, None)));
-        // One mark dates many rounds, so it is seldom looked for again.
-        let mut dating = None;
         let part = |(entries, mark): (Vec<(u64, Entry)>, _)| {
-            Some(Part { timing: self.timing(lookup, entries.last()?.0, mark, &mut dating)?, entries })
+            Some(Part { timing: self.timing(lookup, entries.last()?.0, mark, datings)?, entries })
         };
         rounds.into_iter().map(part).collect()
     }
 
-    /// That of the entry at an index. `next` is the mark after it, if known, and `dating` dated an earlier entry.
+    /// That of the entry at an index. `next` is the mark after it, if known.
     fn timing(
         &self,
         lookup: &mut Lookup,
         index: u64,
         next: Option<Mark>,
-        dating: &mut Option<Mark>,
+        datings: &mut Datings,
     ) -> Option<Timing> {
         let marks = self.first_mark.zip(self.newest_mark.as_ref()).filter(|(_, (last, _))| index < *last);
         let Some((first, (last, newest))) = marks else {
@@ -107,12 +124,24 @@ impl End {
         };
         let dates =
             |it: &Mark| it.time != LogTime::NONE && (own.time == LogTime::NONE || it.dated >= own.round);
-        if !dates(newest) {
-            *dating = None;
-        } else if !dating.as_ref().is_some_and(dates) {
-            *dating = lookup.first_mark_that(index.max(first)..last + 1, dates)?.map(|(_, mark)| mark);
-        }
-        let dated = dating.as_ref().map(|mark| mark.time);
+        // Round 0 stands for all that had no time, which the log's first time dates.
+        let round = if own.time == LogTime::NONE { 0 } else { own.round };
+        let dated = match datings.range(round..).next().filter(|(_, (from, _))| *from <= round) {
+            _ if !dates(newest) => None,
+            Some((_, &(_, time))) => Some(time),
+            None => {
+                let (_, mark) = lookup.first_mark_that(index.max(first)..last + 1, dates)??;
+                let (from, to) = match mark.previous.filter(|_| round > 0) {
+                    Some(at) => (round.min(lookup.first_mark(at..at + 1)?.1.dated + 1), mark.dated),
+                    None => (round, round),
+                };
+                if datings.len() == DATINGS_MAX {
+                    datings.pop_last();
+                }
+                datings.insert(to, (from, mark.time));
+                Some(mark.time)
+            }
+        };
         let soonest = LogTime::from_bits(dated.unwrap_or(newest.time).to_bits().saturating_sub(LAG_S_MAX));
         Some(Timing { round: own.round, logged: own.time, dated, roughly: own.time.max(soonest) })
     }
