@@ -189,3 +189,4 @@ In the order of their writing: the later ones revise the earlier.
 | [lying-homes](lying-homes.md) | Why did gauges stay with lying nodes in a slow log, and where do a siege's seconds go? |
 | [streams](streams.md) | Should readings travel outside the slots? |
 | [the-shift-on-the-page](the-shift-on-the-page.md) | How does the page show past alerts and who answered them, and keep a node under 128 MB? |
+| [slowest-requests](slowest-requests.md) | Why did some reads take many seconds, and what is left of that? |
