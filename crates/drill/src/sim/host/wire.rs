@@ -12,13 +12,13 @@ use tidewatch_protocol::{Standing, Wire};
 use super::conduct::Conduct;
 use crate::liars::letters::falsify;
 use crate::liars::swallows;
-use crate::network::Uplink;
+use crate::network::{Uplink, Way};
 use crate::scenario::Act;
-use crate::sim::Traffic;
 use crate::sim::event::Event;
 use crate::sim::meter::Meter;
 use crate::sim::open_keys::{OpenKeys, datagram_bytes};
 use crate::sim::post::{Content, Crossing, Ends, Evidence, Post};
+use crate::sim::traffic::{Traffic, kind};
 
 /// What a node has sent, counted before any of it is lost.
 #[derive(Default)]
@@ -85,6 +85,10 @@ impl<'a> Line<'a> {
         self.mesh.deadline()
     }
 
+    fn way(&self, to: NodeId, payload: &[u8]) -> Way {
+        self.post.network.way(self.post.me, self.post.homes[to.index()], datagram_bytes(payload))
+    }
+
     fn transmit(&mut self, to: NodeId, bytes: Box<[u8]>) {
         self.meter.charge_datagram();
         self.sent.bytes += datagram_bytes(&bytes) as u64;
@@ -109,13 +113,13 @@ impl Wire for Line<'_> {
         }
         let mut rest =
             if let Ok(Envelope::Messages(_, messages)) = Envelope::open(payload) { messages } else { &[] };
-        let way = self.post.network.way(self.post.me, self.post.homes[to.index()], datagram_bytes(payload));
+        let way = self.way(to, payload);
         let all = rest.len();
         while let before @ 1.. = rest.len()
             && let Ok(message) = Message::deserialize(&mut rest)
         {
-            self.sent.traffic.count(&message, before - rest.len());
-            self.sent.traffic.cross(&message, way, (before - rest.len()) as f64 / all as f64);
+            let bytes = before - rest.len();
+            self.sent.traffic.count(kind(&message), bytes, way, bytes as f64 / all as f64);
             let evidence = self.sent.conduct.as_mut().and_then(|conduct| conduct.watch(&message));
             self.post.evidence.extend(evidence);
             self.post.trace(self.now(), Event::sent(message));
@@ -138,6 +142,8 @@ impl Wire for Line<'_> {
         {
             let act = self.act.filter(|_| frame_source(&bytes).is_some_and(|source| source != self.number));
             if !act.is_some_and(|act| swallows(act, &bytes)) {
+                let kind = if is_frame(&bytes) { "forwarded frame" } else { "ping, pong" };
+                self.sent.traffic.count(kind, bytes.len(), self.way(to, &bytes), 1.0);
                 self.transmit(to, bytes.into());
             }
         }
