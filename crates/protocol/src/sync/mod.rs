@@ -4,6 +4,7 @@
 pub(crate) mod behind;
 pub(crate) mod fetch;
 pub(crate) mod gap;
+mod greetings;
 pub(crate) mod probe;
 pub(crate) mod reads;
 pub(crate) mod rejoin;

@@ -23,3 +23,7 @@ pub(crate) const FENCE_GRACE: Duration = Duration::from_millis(500);
 
 /// Hellos sent at a time, in turn. Half as many again go to peers that are known to be up.
 pub(crate) const HELLOS_MAX: usize = 160;
+
+/// The hellos that all nodes together may send to other sites at a time, whatever queue they meet. A quarter of them cross the
+/// middle of the valley, which takes 2 to 5 Mbit/s with their answers. Up to 32 nodes, that is a hello for every pair.
+pub(crate) const HELLOS_OF_VALLEY_MIN: usize = 1024;

@@ -260,7 +260,11 @@ impl Node {
             if let Message::Hello(Hello { nonce, .. }) = message
                 && let Some(&height) = heights.get(LIAR.index() - peer.index())
             {
-                self.machine.rejoin.on_answer(peer, Answer { nonce, sound: true, sealed: 0, height });
+                self.machine.rejoin.on_answer(
+                    &self.machine.cx,
+                    peer,
+                    Answer { nonce, sound: true, sealed: 0, height },
+                );
             }
         }
     }
