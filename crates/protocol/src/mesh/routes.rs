@@ -10,7 +10,7 @@ use super::chart::Standing;
 use super::contact::Trial;
 use super::{Keyring, Mesh};
 use crate::Time;
-use crate::tuning::{MISSES_MAX, PING_TICKS_MAX, SEARCH_WIDTH, TRIAL_SLACK, TRIAL_TICKS};
+use crate::tuning::{DENSE_SEARCH_WIDTH, MISSES_MAX, PING_TICKS_MAX, SEARCH_WIDTH, TRIAL_SLACK, TRIAL_TICKS};
 
 impl Mesh {
     /// Each peer that this node reaches only through relays, with those. Only routes that have lately answered count.
@@ -52,7 +52,15 @@ impl Mesh {
             (at <= now).then(|| (standings[peer.index()].is_in_reach, at, self.rng.random::<u16>(), peer))
         }));
         due.sort_unstable();
-        self.search.0 = due.len() > SEARCH_WIDTH && now < self.wanted_until;
+        let is_dense = self.neighbours.is_dense();
+        // A peer that it has only had no dealings with needs no route.
+        due.retain(|&(is_in_reach, .., peer)| !is_dense || is_in_reach || self.neighbours.is_missing(peer));
+        let all = due.len();
+        if is_dense && self.refreshed_at.is_none_or(|at| now > at + self.tick * TRIAL_TICKS) {
+            let mut neighbours = 0..DENSE_SEARCH_WIDTH;
+            due.retain(|&(.., peer)| !self.neighbours.has(peer) || neighbours.next().is_some());
+        }
+        self.search.0 = all > due.len().min(SEARCH_WIDTH) && now < self.wanted_until;
         for (.., peer) in due.into_iter().take(SEARCH_WIDTH) {
             let relays = self.tree.relays(peer).unwrap_or_default();
             self.ask(now, peer, relays, keys);

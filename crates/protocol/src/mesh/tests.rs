@@ -22,6 +22,8 @@ struct Net {
     valley: Valley,
     nodes: Vec<Option<(Mesh, Links)>>,
     is_linked: Box<dyn Fn(usize, usize) -> bool>,
+    /// Which node sends which payloads.
+    is_talking: fn(usize, usize) -> bool,
     liars: BTreeMap<usize, Conduct>,
     loss: f64,
     payload_bytes: Range<usize>,
@@ -42,6 +44,7 @@ impl Net {
             valley: Valley::new([1; 32], nodes, 1).unwrap(),
             nodes: (0..nodes).map(|_| None).collect(),
             is_linked: Box::new(is_linked),
+            is_talking: |_, _| true,
             liars: BTreeMap::new(),
             loss: 0.0,
             payload_bytes: 3..600,
@@ -111,8 +114,11 @@ impl Net {
     /// Returns the share of the payloads that arrived, for the pair of correct nodes that fared worst.
     fn run(&mut self, ms: u64) -> f64 {
         let (count, mut arrived) = (self.nodes.len(), BTreeMap::<_, u32>::new());
-        let pairs =
-            Vec::from_iter((0..count * count).map(|it| (it / count, it % count)).filter(|(a, b)| a != b));
+        let pairs = Vec::from_iter(
+            (0..count * count)
+                .map(|it| (it / count, it % count))
+                .filter(|&(a, b)| a != b && (self.is_talking)(a, b)),
+        );
         self.sent.clear();
         for _ in 0..ms / 2 {
             self.now += Time::from_millis(2);
@@ -192,6 +198,37 @@ fn nodes_that_all_hear_each_other_send_nothing_of_their_own() {
     let mut net = Net::line(7, 7, 1);
     assert!(net.run(3000) > 0.95);
     assert_eq!(net.sent.len(), 7 * 6 * 60);
+}
+
+/// Forty nodes that all reach each other, of which the first has had no dealings with the last four.
+fn dense_net() -> Net {
+    let mut net = Net::line(40, 40, 1);
+    net.is_talking = |a, b| a.min(b) > 0 || a.max(b) < 36;
+    net.run(100);
+    net
+}
+
+#[test]
+fn in_a_dense_mesh_a_peer_that_has_had_nothing_to_say_is_not_missed() {
+    let mut net = dense_net();
+    net.is_talking = |from, to| (from, to) == (0, 39);
+    assert!(net.run(3000) > 0.95);
+    assert!(net.sent.len() <= 60 + 2 * 8, "{} datagrams for 60 payloads", net.sent.len());
+    assert_eq!(net.frames().count(), 0);
+}
+
+#[test]
+fn in_a_dense_mesh_a_dead_link_is_gone_round_by_asking_few_peers() {
+    let mut net = dense_net();
+    net.is_linked = Box::new(|a, b| a + b != 1);
+    net.is_talking = |a, b| a + b == 1;
+    net.run(2000);
+    let asked = BTreeSet::from_iter(net.sent.iter().filter(|it| it.0 == 0).map(|it| it.1));
+    // The peer is missed after 0.8 s, and one neighbour may be asked in each half tick from then on.
+    assert!(asked.len() <= 1 + 24, "{asked:?}");
+    assert!(net.run(1000) > 0.95);
+    let now = net.now;
+    assert_eq!(Vec::from_iter(net.mesh(0).routes(now).map(|(peer, _)| peer)), [id(1)]);
 }
 
 #[test]

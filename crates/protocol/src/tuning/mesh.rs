@@ -10,6 +10,8 @@ pub(crate) const TICK_MIN: Duration = Duration::from_millis(100);
 pub(crate) const UNANSWERED_TO_PING: u8 = 4;
 /// It is missing after this many. With a fifth lost each way, a sound link fails the pings in between once in 170 times.
 pub(crate) const UNANSWERED_TO_MISS: u8 = 9;
+/// The mesh is *dense* for a node that has heard more peers than this, and two thirds of those that it has tried.
+pub(crate) const DENSE_PEERS_MIN: usize = 32;
 /// The pause between two pings that get no answer doubles, up to so many ticks.
 pub(crate) const PING_TICKS_MAX: u32 = 32;
 
@@ -23,6 +25,8 @@ pub(crate) const MISSES_MAX: u32 = 16;
 pub(crate) const PING_LIFE: Duration = Duration::from_secs(10);
 /// The most peers that a search asks in half a tick.
 pub(crate) const SEARCH_WIDTH: usize = 8;
+/// In a dense mesh only so many of them are neighbours, since nearly any one's map shows a way.
+pub(crate) const DENSE_SEARCH_WIDTH: usize = 1;
 
 /// The share of trials that a node is thought to lose, at least and at most. The least is also the cost of a hop.
 pub(crate) const BLAME: std::ops::RangeInclusive<f64> = 0.04..=0.99;
