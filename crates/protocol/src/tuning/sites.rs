@@ -23,5 +23,9 @@ pub(crate) const FIRST_RELAY_CANDIDATES: usize = 3;
 pub(crate) const PROBERS_OF_SITES: usize = 20;
 pub(crate) const PROBES_ABROAD_MIN: f64 = 0.2;
 
+/// While replies from home show its own link to be clear, a node surveys only so many of its panel. With a quarter dead and
+/// 15% lost, one node in a hundred then gets no reply.
+pub(crate) const BRIEF_SURVEY_PEERS: usize = 6;
+
 /// With fewer sites than this, an author sends each shard to every site itself. Longer reaches would only add a hop.
 pub(crate) const REACHES_FROM_SITES: usize = 4;
