@@ -48,6 +48,7 @@ func run(flags *flag.FlagSet, arguments []string) error {
 	var (
 		name      = flags.String("plan", "outages", strings.Join(slices.Sorted(maps.Keys(plans.All)), ", "))
 		nodes     = flags.Int("nodes", 7, "4 to 200")
+		sites     = flags.Int("sites", 0, "name so many sites in the roster, in any plan (default: 3 in mesh, and otherwise none)")
 		gauges    = flags.Int("gauges", 0, "honest gauges (default: by the plan and the size)")
 		seed      = flags.Uint64("seed", 1, "draws the faults and the load")
 		spells    = flags.Int("spells", 8, "how many spells of faults chaos, lull, dry, ailing, handover and wayout have")
@@ -67,7 +68,9 @@ func run(flags *flag.FlagSet, arguments []string) error {
 	case *nodes < 4 || *nodes > 200 || plan.HasTwins && *nodes%3 != 1:
 		return errors.New("a valley has 4 to 200 nodes, and one with twins has 3f + 1")
 	case plan.Sites > 0 && *nodes < 7:
-		return errors.New("a valley with sites has 7 nodes or more")
+		return fmt.Errorf("the plan %s needs 7 nodes or more", *name)
+	case *sites < 0 || *sites > *nodes:
+		return errors.New("a valley has no more sites than nodes")
 	case plan.Upgrade && site.Earlier == "":
 		return errors.New("the plan upgrade needs -earlier")
 	case *doctoring && !doctor.HasLies(*name):
@@ -80,6 +83,7 @@ func run(flags *flag.FlagSet, arguments []string) error {
 	setup := &plan.Setup
 	setup.Plan, setup.Size, setup.Seed, setup.PeriodMs = *name, *nodes, *seed, int(period.Milliseconds())
 	setup.Wire, setup.Erratic, setup.Untimed = *wire, *erratic, *untimed
+	setup.Sites = cmp.Or(*sites, setup.Sites)
 	setup.Office = setup.Office || *office
 	setup.Upgrade = setup.Upgrade || *name == "years" && site.Earlier != ""
 	setup.Gauges = cmp.Or(*gauges, setup.Gauges, plans.Gauges(setup))

@@ -1,8 +1,12 @@
 package plans
 
-import "tidewatch/audit/kit"
+import (
+	"fmt"
 
-// mesh takes links away, has relays swallow, and fills the backhauls. New routes may take some seconds, which are not timed.
+	"tidewatch/audit/kit"
+)
+
+// mesh takes links away, has relays swallow, redraws the sites, and fills the backhauls. New routes may take some seconds, which are not timed.
 func (r *Run) mesh() {
 	settle := func(name string, w weather) {
 		r.stage(name+": settling", free, 0, func() { r.SetWeather(w); kit.Sleep(r.HoldMs); r.mended() })
@@ -32,6 +36,20 @@ func (r *Run) mesh() {
 	r.stage("the last site is dark", timely, 2*r.HoldMs, func() { r.Kill(site...) })
 	r.stage("it returns", timely, r.HoldMs, func() { r.Start(site...); r.mended() })
 
+	// Its nodes then sleep through a change, and so must copy the log before they get their seats.
+	r.stage("it is dark, and the sites are redrawn", timely, r.HoldMs, func() {
+		r.Kill(site...)
+		r.nameSites(func(p int) string { return []string{"alone", "", "most"}[kit.If(p == 0, 0, 1+p%2)] })
+	})
+	r.stage("it returns on empty disks", timely, r.HoldMs, func() { r.Spoil(empty, site...); r.Start(site...); r.mended() })
+	settle("two neighbours each way", weather{Loss: 5, Reach: 2})
+	r.stage("each node becomes a site", timely, r.HoldMs, func() { r.nameSites(func(p int) string { return fmt.Sprint("node-", p) }) })
+	r.stage("sites that ignore the map", timely, r.HoldMs, func() { r.nameSites(func(p int) string { return fmt.Sprint("mixed-", p%2) }) })
+	settle("all links back", fair)
+	r.stage("no sites", timely, r.HoldMs, func() { r.nameSites(func(int) string { return "" }) })
+	r.stage("the true sites again", timely, r.HoldMs, r.nameTrueSites)
+	r.HandOutRoster()
+
 	r.stage("full backhauls", free, 0, func() {
 		r.SetWeather(weather{BackhaulKbit: 500})
 		r.await(0, "word of a full backhaul", 200, func() bool { return r.load.Status(0).Protocol.SharedQueue != nil })
@@ -42,4 +60,18 @@ func (r *Run) mesh() {
 	})
 	settle("wide backhauls", fair)
 	r.stage("calm", timely, r.HoldMs, nothing)
+}
+
+// nameSites gives each node that site, or none for "", in one change of the roster.
+func (r *Run) nameSites(site func(p int) string) {
+	var commands []string
+	for _, p := range r.Members() {
+		commands = append(commands, fmt.Sprintf("set-node %d --site '%s'", r.Seat(p), site(p)))
+	}
+	r.Propose(commands...)
+	r.apply(nil, nil)
+}
+
+func (r *Run) nameTrueSites() {
+	r.nameSites(func(p int) string { return fmt.Sprint("site-", r.SiteOf(p)) })
 }

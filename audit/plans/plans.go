@@ -38,7 +38,7 @@ var All = map[string]Plan{
 	"behind":      {steps: (*Run).behind, Setup: busy},
 	"jitter":      {steps: (*Run).jitter, Setup: record.Setup{Load: record.Busy, Delays: true}},
 	"far":         {steps: (*Run).far, Setup: record.Setup{Load: record.Busy, Delays: true}},
-	"mesh":        {steps: (*Run).mesh, Setup: record.Setup{Load: record.Busy, Delays: true, Sites: 3}},
+	"mesh":        {steps: (*Run).mesh, Setup: record.Setup{Load: record.Busy, Delays: true, Changes: true, Sites: 3}},
 	"field":       {steps: (*Run).field, Setup: record.Setup{Load: record.Busy, Field: true}},
 	"liars":       {steps: (*Run).liars, Setup: record.Setup{Load: record.Busy, Liars: true}},
 	"upgrade":     {steps: (*Run).upgrade, Setup: record.Setup{Load: record.Busy, Field: true, Upgrade: true}},

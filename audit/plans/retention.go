@@ -28,6 +28,9 @@ func (r *Run) years() {
 		r.stage("the earlier program", free, 8000, nothing)
 		r.upgradeAll("all killed and upgraded", func(nodes ...int) { r.Kill(nodes...); r.Adopt() })
 		r.stage("gauges and gates upgraded", timely, 5000, func() { r.ToolsAreEarlier.Store(false); r.mended() })
+		if r.Sites > 0 {
+			r.stage("the sites are named", timely, 5000, r.nameTrueSites)
+		}
 	}
 	last, stolen := r.Size-1, r.Sensor("stolen")
 	r.stage("f twins", timely, 8000, func() { r.Clone(r.victims(r.f, last)...); r.SetWeather(weather{Side: r.victims(r.f)}) })

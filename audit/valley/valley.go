@@ -127,7 +127,7 @@ func (v *Valley) assembleRoster() {
 	kit.Check(os.Mkdir(parts, 0o755))
 	for node := range v.Size {
 		more := kit.If(slices.Contains(v.Fronted(), node), "--http http://"+FrontHTTP(node), "")
-		if v.Sites > 0 {
+		if v.Sites > 0 && !v.Upgrade { // The earlier program may know of no sites.
 			more += fmt.Sprint(" --site site-", v.SiteOf(node))
 		}
 		kit.Sh(`'%s' keygen node --key %s/node.key --udp %s --km %d %s > %s/%[4]d.toml`, program, v.Home(node), v.UDP(node), node, more, parts)
