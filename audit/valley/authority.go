@@ -23,8 +23,16 @@ func (v *Valley) appointHolders(parts string) {
 	}
 }
 
-// Adopt gives an earlier program's roster its authority. Clients keep their old copies.
+// knowsHolders says whether the program that makes the first roster gives it an authority.
+func (v *Valley) knowsHolders() bool {
+	return !v.Upgrade || exec.Command(v.Earlier, "keygen", "holder", "--help").Run() == nil
+}
+
+// Adopt gives an earlier program's roster its authority, if it has none. Clients keep their old copies.
 func (v *Valley) Adopt() {
+	if v.knowsHolders() {
+		return
+	}
 	kit.Sh("cd %s; '%s' roster adopt holder-*.toml", v.office(), v.Program)
 	v.readRoster()
 	kit.Each(v.Processes(), v.giveRoster)

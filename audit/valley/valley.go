@@ -134,9 +134,9 @@ func (v *Valley) assembleRoster() {
 	}
 	v.GaugesPart("parts/gauges.toml", 0, v.Keys...)
 	if v.Changes {
-		v.appointHolders(kit.If(v.Upgrade, v.office(), parts))
+		v.appointHolders(kit.If(v.knowsHolders(), parts, v.office()))
 		defer kit.Sh("cp %s/roster.toml %s", v.Folder, v.office())
-	} else if !v.Upgrade {
+	} else if v.knowsHolders() {
 		kit.Sh(`'%s' keygen holder --key %s --name office > %s/holder.toml`, program, v.File("holder.key"), parts)
 	}
 	kit.Sh(`cd %s; '%s' roster assemble %s/*.toml --name audit-%d --out roster.toml %s
