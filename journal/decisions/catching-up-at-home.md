@@ -12,7 +12,7 @@ Each node asked the whole valley, so a site of ten fetched ten copies across its
 A peer's share of a node was 1/f of the log, which is useless where one node must feed its site. A larger share for each peer at home would have gone to each liar there too, so the site has one further account between them all.
 
 These are simulated at 2,000 readings a second, and each is one run. Five of 20 nodes, behind one backhaul, missed 15 s. They were sent 18 MB of history, of which 8.7 MB crossed, and caught up in 2.4 s.
-That is two and a half copies, since each node fetches what follows the last milestone from afar. That part is under 1 MB for each node however long the absence, so ten minutes should cross little more than once. That was not run.
+That is two and a half copies, since each node fetches what follows the last milestone from afar. That part is under 1 MB for each node however long the absence, so ten minutes should cross little more than once.
 
 At first a laggard asked any peer at home. The others then went in step, so none ever had a piece before the rest. The first node fetched 60,000 entries a second, and its one link fed four others at 16,000 each.
 A laggard now asks those between half its rank and its rank, and five followers reached about 20,000 each.
@@ -20,3 +20,30 @@ A laggard now asks those between half its rank and its rank, and five followers 
 A node leaves home when it has not gained on the newest seal for a time that grows with its rank. It counts gains, and not pieces, since a liar could drip pieces for ever. A liar that serves just enough can still hold a node to about 4,000 entries in 5 to 20 s.
 
 The source grew by about 150 lines.
+
+## Ten minutes, and live readings
+
+`returning-site` ran once on 20 real nodes that shared three busy cores, before the changes below. All 330,000 readings were saved, the site was level after 26 s, and no second's p99 passed 1.2 s. Its backhauls of 50 Mbit/s were too wide to show harm.
+
+On 10 Mbit/s, of which the live log took four, the simulator showed readings that waited 17 s. The history filled the link, the valley took that for a shared queue, and the throttle needed 20 s to let go. A trace of the fragments (commit `57542bcd`) showed why:
+
+- The window of a fetch keeps about 200 ms of queue standing, and the throttle begins at 150.
+- Every node fetched what follows the last milestone from afar, and did so first. Each new seal lengthened that part, so five nodes followed the live log across the link.
+
+History from other sites now has a window of its own, which yields to 50 ms. What follows the last milestone waits, and then comes from home if the rest did.
+Each row undoes one change (commit `0e66f696`), in one run. Four of 13 nodes missed 33 s at 1,000 readings a second. The megabytes are of the earlier run with 20 nodes, where one copy is 3.6.
+
+| | The worst second's p99, s | Level after, s | Crossed, MB |
+|---|--:|--:|--:|
+| Before | 5.5 | 3.6 | 8.7 |
+| All changes | 0.64 | 2.6 | 4.1 |
+| No window of its own | 5.3 | 3.9 | |
+| The last part comes from afar | 3.9 | 4.7 | 6.3 |
+| Any other site is asked, and not the nearest first | 0.50 | 1.7 | |
+
+Asking the nearest site gained no time. It was kept because the history then crosses one link, and since a peer that answers late loses its turn, liars cannot hold the window down.
+Two more changes gained nothing, and were dropped: asking a peer at home again within 200 ms, and having a node that has left home look back after 3 s, which no run ever came to.
+
+Five of 20 nodes that missed 70 s held up readings for 17.7 s before, and for 0.62 s now. **The same site in the middle of the valley still costs 6.7 s,** and so does the smaller one on 6 Mbit/s in most runs. The wait begins in the first second of the return and fades as the throttle's does. What fills the link in that second is not traced.
+
+A learner, which has no seat yet, now asks its own site first. It has no milestones and no such window, so a whole site of learners still fetches a copy each.

@@ -35,6 +35,8 @@ struct Download {
 struct Source {
     /// Whether it has been given up or overtaken since it last served a subject.
     has_failed: bool,
+    /// Whether it has declined since then, as a peer does that is catching up too.
+    has_declined: bool,
     asked_at: Time,
     free_at: Time,
 }
@@ -52,12 +54,14 @@ impl Default for Downloads {
 }
 
 impl Downloads {
-    /// Asks for the first of the `wanted` subjects, and gives up any that is not among them. `holders` may have them.
+    /// Asks for the first of the `wanted` subjects, and gives up any that is not among them. `holders` may have them,
+    /// and those of them that are `near` go first.
     pub(super) fn step(
         &mut self,
         post: &mut Post,
         wanted: &[Subject],
         holders: impl Fn(Subject) -> Vec<NodeId>,
+        is_near: impl Fn(NodeId) -> bool,
     ) {
         let now = post.now;
         self.active.retain(|download| wanted.contains(&download.subject));
@@ -81,7 +85,7 @@ impl Downloads {
                 }
             };
             if is_due {
-                self.begin(post, subject, &holders(subject));
+                self.begin(post, subject, &holders(subject), &is_near);
             }
         }
         let retry = self.retry();
@@ -96,7 +100,8 @@ impl Downloads {
         let (retry, download) = (self.retry(), &mut self.active[at]);
         if part.index >= part.count || u32::from(part.count) > u128::BITS {
             self.active.remove(at);
-            self.sources.entry(from).or_default().free_at = now + *SOURCE_REST.start();
+            let source = self.sources.entry(from).or_default();
+            (source.free_at, source.has_declined) = (now + *SOURCE_REST.start(), true);
             return None;
         }
         let took = now - download.began_at;
@@ -125,7 +130,8 @@ impl Downloads {
         for overtaken in self.active.extract_if(.., |it| it.subject == part.subject) {
             self.sources.entry(overtaken.peer).or_default().has_failed |= now - overtaken.began_at > took;
         }
-        self.sources.entry(from).or_default().has_failed = false;
+        let source = self.sources.entry(from).or_default();
+        (source.has_failed, source.has_declined) = (false, false);
         Some(Vec::from_iter(parts.into_iter().flatten()).concat())
     }
 
@@ -137,7 +143,13 @@ impl Downloads {
         source.free_at = source.free_at.max(until);
     }
 
-    fn begin(&mut self, post: &mut Post, subject: Subject, holders: &[NodeId]) {
+    fn begin(
+        &mut self,
+        post: &mut Post,
+        subject: Subject,
+        holders: &[NodeId],
+        is_near: impl Fn(NodeId) -> bool,
+    ) {
         let source = |peer| self.sources.get(&peer).copied().unwrap_or_default();
         let asked = |peer| self.active.iter().filter(move |download| download.peer == peer);
         let is_free = |&peer: &NodeId| {
@@ -146,7 +158,8 @@ impl Downloads {
                 && asked(peer).all(|it| it.subject != subject)
                 && post.is_due(source(peer).free_at)
         };
-        let rank = |&peer: &NodeId| (source(peer).has_failed, source(peer).asked_at);
+        let is_far = |peer| !is_near(peer) || source(peer).has_declined;
+        let rank = |&peer: &NodeId| (source(peer).has_failed, is_far(peer), source(peer).asked_at);
         if let Some(peer) = holders.iter().copied().filter(is_free).min_by_key(rank) {
             let now = post.now;
             self.sources.entry(peer).or_default().asked_at = now;
@@ -220,7 +233,12 @@ mod tests {
         for now in (0..10_000).step_by(5).map(Time::from_millis) {
             let mut asks = Asks::default();
             let mut post = Post { now, wake: Time::MAX, peers: 4, me: Some(NodeId(0)), wire: &mut asks };
-            downloads.step(&mut post, &wanted[..2 * DOWNLOADS_MAX], |_| (1..4).map(NodeId).collect());
+            downloads.step(
+                &mut post,
+                &wanted[..2 * DOWNLOADS_MAX],
+                |_| (1..4).map(NodeId).collect(),
+                |_| false,
+            );
             asks.0.retain(|_| rng.random_bool(0.8));
             for (peer, subject, bits) in asks.0 {
                 for index in (0..36).filter(|index| bits >> index & 1 == 1 && rng.random_bool(0.8)) {
@@ -260,5 +278,24 @@ mod tests {
     fn a_radio_modem_is_asked_for_few_pieces_at_once() {
         let (pieces, width) = download(Time::from_millis(10));
         assert!(pieces >= 8 && width <= 5, "{pieces} pieces, {width} at once");
+    }
+
+    #[test]
+    fn a_peer_at_home_is_asked_first_until_it_declines() {
+        let (mut downloads, home) = (Downloads::default(), NodeId(3));
+        let asked = Vec::from_iter((0..4).map(|start| {
+            let (now, subject, mut asks) =
+                (Time::from_secs(start), Subject::Piece { start, size: 9 }, Asks::default());
+            let mut post = Post { now, wake: Time::MAX, peers: 4, me: Some(NodeId(0)), wire: &mut asks };
+            downloads.step(&mut post, &[subject], |_| (1..4).map(NodeId).collect(), |peer| peer == home);
+            let peer = asks.0[0].0;
+            downloads.on_part(
+                now,
+                peer,
+                Part { subject, index: 0, count: u8::from(start != 1), bytes: vec![0] },
+            );
+            peer == home
+        }));
+        assert_eq!(asked, [true, true, false, false]);
     }
 }

@@ -148,11 +148,14 @@ impl Member {
         wanted.extend((!carriers.is_empty()).then_some(Subject::Text { epoch, first: Subject::STAGED }));
         let target = if let Some(Role::Learner(learner)) = &self.role { learner.target() } else { None };
         let log_epoch = target.map_or(epoch, |seal| epoch_of(seal.head.round));
-        self.downloads.step(post, &wanted, |subject| match subject {
+        let site = |node: NodeId| self.chain.directory().peers().get(node.index())?.record.site.as_ref();
+        let home = self.me.and_then(site);
+        let holders = |subject| match subject {
             Subject::Text { first: Subject::STAGED, .. } => carriers.clone(),
             Subject::Closing(epoch) | Subject::Text { epoch, .. } => self.survey.reached(now, epoch + 1),
             Subject::Seal | Subject::Piece { .. } => self.survey.reached(now, log_epoch),
-        });
+        };
+        self.downloads.step(post, &wanted, holders, |peer| home.is_some() && site(peer) == home);
         let params = self.chain.roster().params();
         let height = |nonce: &_| if is_poll(nonce) { is_open.then_some(params.base()) } else { height };
         self.survey.answer(post, self.chain.open_epoch(), height);

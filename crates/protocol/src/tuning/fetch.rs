@@ -73,3 +73,15 @@ pub(crate) const HOME_WAIT: Duration = Duration::from_secs(4);
 
 /// The entries that count as a gain on the newest seal, unless an eighth of what is lacking is fewer.
 pub(crate) const HOME_GAIN_MIN: u64 = MILESTONE_ENTRIES / 2;
+
+// ---- History from other sites: `sync/fetch/afar` ----
+
+/// The fragments that may be on their way from other sites: at least, and at first, which is a piece with its parity.
+pub(crate) const AFAR_WINDOW_MIN: usize = 12;
+pub(crate) const AFAR_WINDOW_FIRST: usize = 48;
+
+/// What a prompt piece adds to them: usually, and for some seconds after a queue.
+pub(crate) const AFAR_GROWTH: [usize; 2] = [16, 3];
+
+/// It takes late answers from so many peers in a row to show a queue, since a disk or a lost request can explain fewer.
+pub(crate) const AFAR_LATE_PEERS: usize = 2;

@@ -32,7 +32,7 @@ pub(super) enum Where {
     Anywhere,
     /// A peer at home, who is to prove it in this log.
     Home(Head),
-    /// Nobody, until its milestone's root is known.
+    /// Nobody, until its milestone's root is known, or the log has passed the last milestone.
     Undecided,
 }
 
@@ -56,7 +56,11 @@ impl Home {
         (size, behind): (u64, u64),
         grown_at: Time,
     ) {
-        let Some(target) = covering(targets, milestone(size + 1) + 1).filter(|_| cx.has_sites()) else {
+        // What follows the last milestone is little, and waits only for a home that has just given the rest.
+        let is_served = matches!(self.stay, Some(Stay::Home { has_gained: true, .. }));
+        let last = targets.back().filter(|_| is_served);
+        let Some(target) = covering(targets, milestone(size + 1) + 1).or(last).filter(|_| cx.has_sites())
+        else {
             return *self = Self::default();
         };
         let (signers, laggards) = members_up(cx, target);
@@ -91,8 +95,12 @@ impl Home {
     /// Where to ask for a piece that ends here.
     pub(super) fn place(&self, end: u64, targets: &VecDeque<Seal>) -> Where {
         let size = milestone(end);
-        if !matches!(self.stay, Some(Stay::Home { .. })) || covering(targets, size + 1).is_none() {
+        if !matches!(self.stay, Some(Stay::Home { .. })) {
             return Where::Anywhere;
+        }
+        if covering(targets, size + 1).is_none() {
+            let last = covering(targets, end).filter(|_| self.milestones.is_empty());
+            return last.map_or(Where::Undecided, |seal| Where::Home(seal.head));
         }
         match self.milestones.iter().find(|piece| piece.span.start == size).map(|piece| &piece.state) {
             Some(&State::Checked(_, _, Some(root))) => Where::Home(Head { round: 0, size, root }),

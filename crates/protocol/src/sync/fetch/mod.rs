@@ -5,6 +5,7 @@
 //! Room that is left goes to [parity](crate::wire::fragments), and to the pieces of newer seals, so that the link is not
 //! idle while a loss is made good.
 
+mod afar;
 mod copies;
 mod home;
 mod piece;
@@ -18,6 +19,7 @@ use std::io;
 
 use tidewatch_proof::{Head, NodeId, Seal};
 
+use self::afar::Afar;
 use self::copies::Copies;
 use self::home::{Home, Where};
 use self::piece::{Piece, State};
@@ -47,6 +49,7 @@ pub(crate) struct Fetch {
     /// A target that was given up, because its log does not begin with this node's.
     foreign: Option<Seal>,
     home: Home,
+    afar: Afar,
     sources: Sources,
     slack: Slack,
 }
@@ -190,6 +193,14 @@ impl Fetch {
             return Ok(());
         }
         self.slack.note_answer();
+        // A milestone is so short that it would make all pieces seem late.
+        if !transfer.has_answered
+            && !cx.is_home(from)
+            && fragment.count > 2
+            && self.afar.answered(cx, from, transfer.asked_at)
+        {
+            self.sources.was_late(from, cx.now);
+        }
         piece.add(cx, fragment)?;
         if let State::Checked(entries, _, before) = &piece.state
             && (before.is_some()
@@ -266,6 +277,9 @@ impl Fetch {
         for transfer in all.filter_map(Piece::transfer) {
             *loads.entry(transfer.peer).or_default() += 1;
         }
+        let is_from_afar = |cx: &Context, it: &Piece| it.transfer().is_some_and(|it| !cx.is_home(it.peer));
+        let coming = self.pieces.iter().filter(|piece| is_from_afar(cx, piece) && piece.need(cx).is_none());
+        let mut afar_room = self.afar.window.saturating_sub(coming.map(Piece::awaited).sum());
         // The first piece of each kind never waits for the window, so nothing else that is asked for can stop a fetch.
         let wheres = Vec::from_iter(self.pieces.iter().map(|it| self.home.place(it.span.end, &self.targets)));
         let milestones = self.home.milestones.iter_mut().map(|piece| (0, piece));
@@ -284,7 +298,11 @@ impl Fetch {
             let room = if is_full { 0 } else { cx.inflow.room_for(need, &cx.timers, cx.now) };
             // Each request costs its peer a read, so none is made for a sliver of the window.
             is_full = place > 0 && room < need.min(cx.inflow.window() / 4 + 2);
-            if is_full {
+            let may_cross =
+                is_from_afar(cx, piece) || !is_assigned && at == Where::Anywhere && cx.has_sites();
+            let is_held = may_cross && place > 0 && afar_room < need.min(self.afar.window / 2);
+            self.afar.was_full |= is_held;
+            if is_full || is_held {
                 piece.hold(cx.now);
                 continue;
             }
@@ -315,7 +333,14 @@ impl Fetch {
                 if place == 0 && (piece.has_begun() || is_link_free) { usize::MAX } else { spare },
             );
             spare = spare.saturating_sub(parity);
-            piece.ask(cx, parity + if place == 0 { room.max(need.min(WINDOW_MIN)) } else { room });
+            let mut count = parity + if place == 0 { room.max(need.min(WINDOW_MIN)) } else { room };
+            if is_from_afar(cx, piece) {
+                let most = if place == 0 { self.afar.window } else { afar_room };
+                self.afar.was_full |= count > most;
+                count = count.min(most);
+                afar_room = afar_room.saturating_sub(count);
+            }
+            piece.ask(cx, count);
         }
     }
 }

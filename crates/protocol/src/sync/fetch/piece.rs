@@ -46,6 +46,8 @@ pub(super) struct Transfer {
     pub(super) since: Time,
     /// The same, or when the peer last sent a fragment of any piece.
     pub(super) heard_at: Time,
+    /// When the peer was first asked.
+    pub(super) asked_at: Time,
     /// The fragments of the latest request.
     wanted: u128,
 }
@@ -93,7 +95,7 @@ impl Piece {
     }
 
     /// How many fragments of the latest request have yet to come.
-    fn awaited(&self) -> usize {
+    pub(super) fn awaited(&self) -> usize {
         let wanted = self.transfer().map_or(0, |transfer| transfer.wanted);
         self.lacking().filter(|index| wanted >> index & 1 == 1).count()
     }
@@ -107,8 +109,9 @@ impl Piece {
         if let Some(head) = target.filter(|_| !self.has_begun() && self.copies.is_none()) {
             (self.span.size, self.root) = (head.size, head.root);
         }
+        let (since, heard_at, asked_at) = (now, now, now);
         self.state =
-            State::Asked(Transfer { peer, has_answered: false, since: now, heard_at: now, wanted: 0 });
+            State::Asked(Transfer { peer, has_answered: false, since, heard_at, asked_at, wanted: 0 });
     }
 
     /// Frees the piece for another peer.

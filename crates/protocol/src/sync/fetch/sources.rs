@@ -25,6 +25,8 @@ struct Source {
     peer: NodeId,
     asked_at: Time,
     failed_at: Time,
+    /// Until when peers in further sites go first, since it has answered late.
+    late_until: Time,
     /// Zero unless it has failed since it last served a piece.
     rest: Time,
 }
@@ -44,8 +46,8 @@ impl Sources {
         loads: &BTreeMap<NodeId, usize>,
     ) -> Option<NodeId> {
         if self.0.is_empty() {
-            let source =
-                |peer| Source { peer, asked_at: Time::ZERO, failed_at: Time::ZERO, rest: Time::ZERO };
+            let [asked_at, failed_at, late_until, rest] = [Time::ZERO; 4];
+            let source = |peer| Source { peer, asked_at, failed_at, late_until, rest };
             self.0.extend(cx.peers.all().filter(|&peer| peer != cx.me).map(source));
             self.0.make_contiguous().shuffle(&mut cx.rng);
         }
@@ -59,7 +61,8 @@ impl Sources {
             let doubts = u8::from(!has_log || !source.rest.is_zero()) + u8::from(is_urgent && !is_answering);
             let has_given = piece.copies.as_ref().is_some_and(|copies| copies.has_one_from(source.peer));
             let turn = source.free_at().max(source.asked_at);
-            (source.free_at().max(cx.now), has_given, is_full(source), doubts, !cx.is_home(source.peer), turn)
+            let way = (cx.now < source.late_until, cx.peers.sites.distance(cx.me, source.peer));
+            (source.free_at().max(cx.now), has_given, is_full(source), doubts, way, turn)
         };
         let is_fit = |peer| cx.peers.seems_up(peer, cx.now) && only.is_none_or(|only| only.contains(&peer));
         let candidates = self.0.iter().enumerate().filter(|(_, source)| is_fit(source.peer));
@@ -80,6 +83,11 @@ impl Sources {
                 (source.rest * 2).max((now - since) * 4).clamp(*SOURCE_REST.start(), *SOURCE_REST.end());
             source.failed_at = now;
         }
+    }
+
+    /// Notes that its answer has [waited on the way](super::afar).
+    pub(super) fn was_late(&mut self, peer: NodeId, now: Time) {
+        self.of(peer).into_iter().for_each(|source| source.late_until = now + TARGET_EXPIRY);
     }
 
     /// Notes that it has served one.
