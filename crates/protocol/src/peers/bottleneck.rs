@@ -154,7 +154,13 @@ impl Bottleneck {
     }
 
     /// Begins a wide survey, and returns the nodes to ask. Places that have waited longest for their turn come first.
-    pub(crate) fn widen(&mut self, now: Time, rng: &mut impl Rng) -> Vec<NodeId> {
+    /// So do a site's carriers, or liars who own most of it would speak for the rest.
+    pub(crate) fn widen(
+        &mut self,
+        now: Time,
+        is_carrier: impl Fn(NodeId) -> bool,
+        rng: &mut impl Rng,
+    ) -> Vec<NodeId> {
         self.surveys.retain(|&at| now < at + SAMPLE_LIFE);
         self.surveys.push(now);
         self.has_sign = false;
@@ -162,7 +168,15 @@ impl Bottleneck {
         places.sort_by_cached_key(|place| (place.asked_at, rng.random::<u16>()));
         places.truncate(WIDE_SURVEY_PEERS);
         let each = (WIDE_SURVEY_PEERS / places.len()).max(SITE_SPEAKERS_MIN);
-        places.into_iter().flat_map(|place| place.members.choose_multiple(rng, each).copied()).collect()
+        let speakers = |place: &Place| {
+            let carriers = Vec::from_iter(place.members.iter().copied().filter(|&it| is_carrier(it)));
+            Vec::from_iter(
+                if carriers.is_empty() { &place.members } else { &carriers }
+                    .choose_multiple(rng, each)
+                    .copied(),
+            )
+        };
+        places.into_iter().flat_map(speakers).collect()
     }
 
     /// Notes any datagram.
@@ -336,6 +350,7 @@ mod tests {
         bottleneck: Bottleneck,
         rng: ChaCha8Rng,
         now: Time,
+        is_carrier: fn(NodeId) -> bool,
     }
 
     impl Surveyor {
@@ -344,7 +359,8 @@ mod tests {
             let params = Context::first_of(nodes, Time::ZERO).params;
             let sites = Sites::numbered((0..nodes).map(|node| (node * sites / nodes) as u16));
             let bottleneck = Bottleneck::new(&params, &sites, NodeId(0));
-            let mut surveyor = Self { bottleneck, rng: ChaCha8Rng::seed_from_u64(1), now: Time::ZERO };
+            let mut surveyor =
+                Self { bottleneck, rng: ChaCha8Rng::seed_from_u64(1), now: Time::ZERO, is_carrier: |_| true };
             assert_eq!(surveyor.survey(|_| Some(20)), None);
             surveyor
         }
@@ -352,7 +368,11 @@ mod tests {
         /// Returns the milliseconds of the queue that it finds, if each peer answers after so many.
         fn survey(&mut self, mut trip_ms: impl FnMut(u16) -> Option<u64>) -> Option<u128> {
             self.now += Time::from_secs(2);
-            let peers = self.bottleneck.widen(self.now, &mut self.rng).into_iter().filter(|peer| peer.0 > 0);
+            let peers = self
+                .bottleneck
+                .widen(self.now, self.is_carrier, &mut self.rng)
+                .into_iter()
+                .filter(|peer| peer.0 > 0);
             let mut replies = Vec::from_iter(peers.map(|peer| (trip_ms(peer.0), peer)));
             replies.sort_unstable();
             replies.iter().for_each(|&(_, peer)| self.bottleneck.asked(peer, self.now));
@@ -400,6 +420,15 @@ mod tests {
             _ => rng.random_bool(1.0 - 0.36 * 0.36).then_some(20),
         };
         assert_eq!((0..100).filter_map(|_| surveyor.survey(&mut trip_ms)).count(), 0);
+    }
+
+    /// With the correct nodes of their sites, the 33 liars are 40.
+    #[test]
+    fn liars_that_own_most_of_some_sites_do_not_speak_for_the_rest() {
+        let is_carrier: fn(NodeId) -> bool = |peer| !matches!(peer.0, 31..49 | 51..66);
+        let mut surveyor = Surveyor { is_carrier, ..Surveyor::new(100, 10) };
+        let trip_ms = |peer| Some(if is_carrier(NodeId(peer)) { 20 } else { 520 });
+        assert_eq!((0..100).filter_map(|_| surveyor.survey(trip_ms)).count(), 0);
     }
 
     #[test]
