@@ -5,10 +5,11 @@
 //! too short to [slow the log](crate::peers::throttle), as in LEDBAT. A peer that answers late goes behind the others for
 //! a while, so liars cannot hold the window down.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewatch_proof::NodeId;
 
+use super::piece::Piece;
 use crate::Time;
 use crate::context::Context;
 use crate::tuning::{
@@ -17,9 +18,11 @@ use crate::tuning::{
 
 pub(super) struct Afar {
     /// The fragments that may be on their way.
-    pub(super) window: usize,
+    window: usize,
+    /// What is left of them.
+    room: usize,
     /// Whether that has held a request back since it last grew.
-    pub(super) was_full: bool,
+    was_full: bool,
     cut_at: Option<Time>,
     /// The least time that each site has taken to answer.
     least: BTreeMap<usize, Time>,
@@ -30,11 +33,37 @@ pub(super) struct Afar {
 impl Default for Afar {
     fn default() -> Self {
         let (cut_at, least, late) = Default::default();
-        Self { window: AFAR_WINDOW_FIRST, was_full: false, cut_at, least, late }
+        Self { window: AFAR_WINDOW_FIRST, room: 0, was_full: false, cut_at, least, late }
     }
 }
 
+/// Whether a piece has been asked of a peer in another site.
+pub(super) fn is_from_afar(cx: &Context, piece: &Piece) -> bool {
+    piece.transfer().is_some_and(|it| !cx.is_home(it.peer))
+}
+
 impl Afar {
+    /// Counts what is on its way, before any requests are made.
+    pub(super) fn find_room(&mut self, cx: &mut Context, pieces: &VecDeque<Piece>) {
+        let coming = pieces.iter().filter(|piece| is_from_afar(cx, piece) && piece.need(cx).is_none());
+        self.room = self.window.saturating_sub(coming.map(Piece::awaited).sum());
+    }
+
+    /// Whether a request for so many fragments must wait.
+    pub(super) fn holds_back(&mut self, need: usize) -> bool {
+        let is_held = self.room < need.min(self.window / 2);
+        self.was_full |= is_held;
+        is_held
+    }
+
+    /// Takes room for up to so many fragments. The first piece, which holds up all others, may have a whole window.
+    pub(super) fn take(&mut self, count: usize, is_first: bool) -> usize {
+        let taken = count.min(if is_first { self.window } else { self.room });
+        self.was_full |= taken < count;
+        self.room = self.room.saturating_sub(taken);
+        taken
+    }
+
     /// Notes the first fragment of a piece that was asked for then. Returns whether it is late.
     pub(super) fn answered(&mut self, cx: &Context, peer: NodeId, asked_at: Time) -> bool {
         let took = cx.now - asked_at;

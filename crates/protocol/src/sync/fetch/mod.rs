@@ -19,7 +19,7 @@ use std::io;
 
 use tidewatch_proof::{Head, NodeId, Seal};
 
-use self::afar::Afar;
+use self::afar::{Afar, is_from_afar};
 use self::copies::Copies;
 use self::home::{Home, Where};
 use self::piece::{Piece, State};
@@ -277,9 +277,7 @@ impl Fetch {
         for transfer in all.filter_map(Piece::transfer) {
             *loads.entry(transfer.peer).or_default() += 1;
         }
-        let is_from_afar = |cx: &Context, it: &Piece| it.transfer().is_some_and(|it| !cx.is_home(it.peer));
-        let coming = self.pieces.iter().filter(|piece| is_from_afar(cx, piece) && piece.need(cx).is_none());
-        let mut afar_room = self.afar.window.saturating_sub(coming.map(Piece::awaited).sum());
+        self.afar.find_room(cx, &self.pieces);
         // The first piece of each kind never waits for the window, so nothing else that is asked for can stop a fetch.
         let wheres = Vec::from_iter(self.pieces.iter().map(|it| self.home.place(it.span.end, &self.targets)));
         let milestones = self.home.milestones.iter_mut().map(|piece| (0, piece));
@@ -300,9 +298,7 @@ impl Fetch {
             is_full = place > 0 && room < need.min(cx.inflow.window() / 4 + 2);
             let may_cross =
                 is_from_afar(cx, piece) || !is_assigned && at == Where::Anywhere && cx.has_sites();
-            let is_held = may_cross && place > 0 && afar_room < need.min(self.afar.window / 2);
-            self.afar.was_full |= is_held;
-            if is_full || is_held {
+            if may_cross && place > 0 && self.afar.holds_back(need) || is_full {
                 piece.hold(cx.now);
                 continue;
             }
@@ -333,13 +329,8 @@ impl Fetch {
                 if place == 0 && (piece.has_begun() || is_link_free) { usize::MAX } else { spare },
             );
             spare = spare.saturating_sub(parity);
-            let mut count = parity + if place == 0 { room.max(need.min(WINDOW_MIN)) } else { room };
-            if is_from_afar(cx, piece) {
-                let most = if place == 0 { self.afar.window } else { afar_room };
-                self.afar.was_full |= count > most;
-                count = count.min(most);
-                afar_room = afar_room.saturating_sub(count);
-            }
+            let count = parity + if place == 0 { room.max(need.min(WINDOW_MIN)) } else { room };
+            let count = if is_from_afar(cx, piece) { self.afar.take(count, place == 0) } else { count };
             piece.ask(cx, count);
         }
     }
