@@ -32,6 +32,7 @@ On 10 Mbit/s, of which the live log took four, the simulator showed readings tha
 
 History from other sites now has a window of its own, which yields to 50 ms. What follows the last milestone waits, and then comes from home if the rest did.
 Each row undoes one change (commit `0e66f696`), in one run. Four of 13 nodes missed 33 s at 1,000 readings a second. The megabytes are of the earlier run with 20 nodes, where one copy is 3.6.
+All were measured before [datagrams had stamps](shared-queues.md), and with [the trial for late rounds](flooded-backhauls.md) switched on.
 
 | | The worst second's p99, s | Level after, s | Crossed, MB |
 |---|--:|--:|--:|

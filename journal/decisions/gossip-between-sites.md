@@ -94,7 +94,7 @@ We had thought that widening retries would cost such a node time and the valley 
 | That, with four scouts, as now while the quorum is bare | | 1.4 s |
 | As it is now, for 12 s on backhauls of 100 Mbit/s, in two seeds | | 2.6 s and **3.5 s** |
 
-The second seed misses. Its busiest link carries no correct author's shards, and 18 Mbit/s of repairs, so lying authors that starve whole sites are the likely cause. That was not traced.
+The second seed misses. Its busiest link carries no correct author's shards, and 18 Mbit/s of repairs, so lying authors that starve whole sites seemed the likely cause. [The trace](flooded-backhauls.md#liars-who-own-most-of-some-sites) came later.
 
 The rule on carriers at first did nothing against `worst`, whose liars sign timeouts and so passed for voters. It is a reputation, which the protocol otherwise avoids, but the only way to earn it is to help a certificate along.
 Liars who vote in just one certificate of four keep it, and leave the others to the retries. No liar of the drill does that yet. The row in which anyone carries is our estimate of it, and misses the 3 s.
@@ -131,7 +131,7 @@ One seed of the sparse swarm stalled for 64 s once its sites were named. Two flo
 | With sites, and the throttle off (five runs ended in time) | 18 to 72 |
 | With both, and no limit on the backhauls | 3.8 to 6.8 |
 
-We first blamed the throttle, which was wrong. The likely cause is that few copies cross, but that is not traced. It is a known issue. The sparse swarm now names no sites where a liar floods a limited backhaul, and that seed is an expected failure.
+We first blamed the throttle, which was wrong. [The trace](flooded-backhauls.md) came later. It is a known issue, and the sparse swarm names no sites where a liar floods a limited backhaul.
 
 ## What it costs
 
