@@ -31,7 +31,7 @@ On 10 Mbit/s, of which the live log took four, the simulator showed readings tha
 - Every node fetched what follows the last milestone from afar, and did so first. Each new seal lengthened that part, so five nodes followed the live log across the link.
 
 History from other sites now has a window of its own, which yields to 50 ms. What follows the last milestone waits, and then comes from home if the rest did.
-Each row undoes one change (commit `0e66f696`), in one run. Four of 13 nodes missed 33 s at 1,000 readings a second. The megabytes are of the earlier run with 20 nodes, where one copy is 3.6.
+Each row undoes one change (commit `0e66f696`), in one run. Three of a site's four nodes, in a valley of 13, missed 33 s at 1,000 readings a second. The megabytes are of the earlier run with 20 nodes, where one copy is 3.6.
 All were measured before [datagrams had stamps](shared-queues.md), and with [the trial for late rounds](flooded-backhauls.md) switched on.
 
 | | The worst second's p99, s | Level after, s | Crossed, MB |
@@ -41,6 +41,8 @@ All were measured before [datagrams had stamps](shared-queues.md), and with [the
 | No window of its own | 5.3 | 3.9 | |
 | The last part comes from afar | 3.9 | 4.7 | 6.3 |
 | Any other site is asked, and not the nearest first | 0.50 | 1.7 | |
+
+In four further seeds 4.3, 9.7, 4.3 and 4.3 MB crossed, against 8.5, 10.9, 8.4 and 8.5 before. One run with no skimming gave 13.3. So in some runs most nodes fetch their own copy, as they did before. That is not traced. A node that has yet to hear anyone at home leaves at once, which may be why.
 
 Asking the nearest site gained no time. It was kept because the history then crosses one link, and since a peer that answers late loses its turn, liars cannot hold the window down.
 Two more changes gained nothing, and were dropped: asking a peer at home again within 200 ms, and having a node that has left home look back after 3 s, which no run ever came to.

@@ -49,7 +49,7 @@ We did not build a measure of the loss between sites. A quarter dead at 15% loss
 
 `captives` took 13 s in a second seed, and its trace showed two causes.
 
-- **The liars feigned a shared queue.** A wide survey asked five nodes of each site, and a site's first reply counts for all. Where only liars were asked, four sites of 40 nodes seemed held up, which is more than f. The timers then followed a round trip of 300 ms. A survey now asks a site's carriers. Together with the trial above, that gave 6.1 s, and 14% of the nodes were still slowed at times. It was not measured alone.
+- **The liars feigned a shared queue.** A wide survey asked five nodes of each site, and a site's first reply counts for all. Where only liars were asked, four sites of 40 nodes seemed held up, which is more than f. The timers then followed a round trip of 300 ms. A survey now asks a site's carriers. That alone gave 8.2 s. With the trial above it gave 6.1 s, and 14% of the nodes were still slowed at times.
 - **The three lone nodes got each lying author's vertex last,** after 0.7 s against 0.3 s. They asked for one shard to learn its size, waited for a push that never comes, and only then asked for the rest. Asking for a whole vertex at once gave 9.1 s in that seed and 2.6 s in the first, which had taken 2.7, so it was dropped.
 
 The second seed therefore still misses.

@@ -97,13 +97,13 @@ fn returning_site(liars: &str) -> (Report, f64) {
 fn the_history_of_a_site_that_comes_back_crosses_its_backhaul_about_once() {
     let (report, mb) = returning_site("");
     assert!(report.passed && report.faults["kill"] == 5, "{report}");
-    // A copy takes 3.6 MB with its parity and its losses, so five would take 18.
-    assert!((3.0..7.0).contains(&mb), "{mb} MB");
+    // A copy takes 3.6 MB with its parity and its losses, so five would take 18. Nodes that leave home fetch their own.
+    assert!((3.0..11.0).contains(&mb), "{mb} MB");
 }
 
 /// The history filled the backhauls, so the valley slowed down for 10 s, and readings took 5.
 #[test]
-fn live_readings_go_before_the_history_of_a_site_that_comes_back() {
+fn live_readings_go_before_the_history_of_nodes_that_come_back() {
     let rest =
         "site_shares = [3, 3, 3, 4]\nload.sensors = 2000\nexpect = { worst_p99_ms = 1500, catch_up_s = 10 }
         network = { loss = 0.15, uplink_mbit = 50, sites = 4, backhaul_mbit = 10 }
