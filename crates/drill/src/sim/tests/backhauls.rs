@@ -108,7 +108,7 @@ fn live_readings_go_before_the_history_of_nodes_that_come_back() {
         "site_shares = [3, 3, 3, 4]\nload.sensors = 2000\nexpect = { worst_p99_ms = 1500, catch_up_s = 10 }
         network = { loss = 0.15, uplink_mbit = 50, sites = 4, backhaul_mbit = 10 }
         event = [{ at = 1, do = 'kill', nodes = 'reach:0.7-1', for = 33 }]";
-    let report = simulate(&scenario(13, 42, rest), &Options { skims: true, ..Options::default() }).report;
+    let report = simulate(&scenario(13, 42, rest), &Options::default()).report;
     assert!(report.passed, "{report}");
 }
 
