@@ -67,6 +67,8 @@ What it costs where it is not needed, simulated with a quarter killed under 15% 
 
 The ends of a chain of 31 did not find each other in 12 s. A search ran only for half a second after each direct ping, and those pings had backed off to one in 3 s. A peer now counts as wanted for as long as it is sent anything.
 
+Among 1,000 nodes many pairs have never spoken, and such peers passed for missing: see [that run](../reports/sites-on-1000-nodes.md#what-the-simulator-then-showed).
+
 Two holes were found on paper. A relay could unpack a frame and deliver its datagram as a direct one, so that two nodes would believe in a link that the liar controls. Payloads in frames are now marked.
 And a liar could spend a correct node's share of the relays by pinging it, so pongs through relays are rationed.
 

@@ -35,3 +35,32 @@ With that change the real nodes started, and missed every aim. The second row of
 | | **9.9** | 3 s | 66 | 82% |
 
 In four of the six runs the drill's own routers were too slow for some datagrams, so those figures are partly the drill's. The 22 Mbit/s is not: that run's routers dropped nothing.
+
+## What the simulator then showed
+
+All figures here are simulated, in ten sites with 15% loss, and each is one run. Bytes are what the busiest backhaul is offered. The table of kinds had left out pings and frames, and now has them.
+
+**A calm valley does not grow, and the 22 Mbit/s was not reproduced.** On links with no cap, 100, 200, 400 and 1,000 nodes offer 12.2, 13.3, 12.1 and 12.2 Mbit/s. The last ran on 40 modelled machines at half speed.
+We had expected slow votes to go straight to the root aggregators, but none did, even among 400 nodes at under a quarter of the speed.
+The real nodes sent 42 more datagrams a second than the simulated ones, and a search of the mesh that never ends would send about 30, and 9 Mbit/s across the middle. They had also been through a flooded start, which leaves peers missing. That fits, and proves nothing.
+
+**The start made `backhauls` slow, and the deaths did not.** Batches of hellos that grow with every answer grow until the backhaul overflows. The slow readings came before the kill, and waited for their authors, as they do under the throttle.
+
+| Each row adds a change | `backhauls` with 400 nodes for 12 s, p99 | Pings and frames in its start, Mbit | Probes in the second of the kill, Mbit | 300 nodes restart behind 8 Mbit/s, p99 |
+|---|--:|--:|--:|--:|
+| Hellos paced by all answers | 2.67 s | | | 18.5 s |
+| Only by answers that met no queue, while others start too | 0.73 s | 19 | 4.2 | |
+| In a dense mesh, a peer that was never heard has the benefit of the doubt | 0.90 s | 8.6 | 4.5 | 18.2 s |
+| That is judged at the second datagram, searches there ask one neighbour at a time, and a node greets its own site first | | 0.03 | | 10.9 s |
+| A large site's probes stay at home in trouble too, and its surveys are brief | | | 1.4 | **18.2 s** |
+
+The 0.03 was measured with the fifth change too.
+
+- **Hellos.** A fixed budget for the valley would have suited only one width of backhaul, and would have made a lone restart take 20 s. A node knows that it is not alone from the hellos that it gets.
+- **The mesh.** A peer that had never been heard was missing after two datagrams. That began a search of the whole valley, which gave a route to every other such peer without trying it directly. That would explain the real nodes' 33 relayed peers.
+  A node with a route also searches whenever its status is read, so a monitor could have kept this going. A node that has heard 32 peers or fewer, or under two thirds of those that it has tried, behaves as before.
+- **Probes.** When an author died, every node asked its whole panel twice at the same moment.
+
+**A large valley can collapse, and that is open.** With the first two changes, 1,000 nodes behind 50 Mbit/s were given their load 6 s after their start, before the hellos had ended. For the 16 s that we let it run, the backhaul stayed full.
+In their worst seconds repairs offered 71 Mbit/s, certificates 48, votes 18 and sums 18. Each is a retry that a node makes for itself: scouts double until a whole site asks, a vote's third attempt leaves its site, and a late vote or a probe is answered with certificates.
+So a full backhaul makes every node late, and late nodes keep it full. The cure would be a budget for each site's retries. But those retries are what frees a correct node in a site that liars own, so it needs trials against both.
