@@ -131,4 +131,7 @@ Without sites, a load can also be too much for any pace: 16 nodes with 800 readi
 Five of ten real nodes that were paused together, six times, throttled nobody. Nor did three nodes behind a thin link, while the quorum could do without them.
 
 Stamps shift the timing of every seeded run a little, and three tests turned red with that. A liar that held every lane found no author to oust, and a node was still fetching the closing when its only source died.
-Both pass now that stamps are not charged to the link. The third bounds a returning site's history at 11 MB, and saw 11.7. In six seeds of a like scenario, about 8.5 MB cross as a rule, and 11 to 15 MB did in one seed before and in two after. Why some seeds fetch more has not been traced.
+Both pass now that stamps are not charged to the link. The third bounds a returning site's history, and had also failed without stamps.
+
+With sites named, two seeds in 40 still took 3.1 and 3.5 s on 500 kbit/s. In the one that we traced, four rounds had piled up before the queue was found, and the limit of 1 s then let a further round in each second while those drained.
+A round now waits 1 s for each unsealed one, up to three. The worst of the 40 then took 2.8 s, though that build had other changes too. On 300 kbit/s, 8 of 40 still miss, by up to 2.2 s, where 9 did.

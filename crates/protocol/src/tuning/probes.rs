@@ -75,8 +75,8 @@ pub(crate) const THROTTLED_SURVEY_EVERY: Duration = Duration::from_secs(2);
 /// A node stays throttled for this long after a shared queue.
 pub(crate) const THROTTLED_FOR: Duration = Duration::from_secs(30);
 
-/// A throttled round begins after this long, even if the last is not sealed.
-pub(crate) const THROTTLED_PERIOD_MAX: Duration = Duration::from_secs(1);
+/// A throttled round waits this long at most for each unsealed one before it, up to three.
+pub(crate) const THROTTLED_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// Vertices grow or shrink until a throttled round waits this long in the queue. Shorter rounds leave the link idle for more of the time.
 pub(crate) const ROUND_WAIT: Duration = Duration::from_millis(600);
