@@ -148,6 +148,7 @@ In the order of their writing: the later ones revise the earlier.
 | [sharing-the-api](sharing-the-api.md) | Why can clients that dawdle or hoard no longer keep gauges out? |
 | [tls](tls.md) | How do clients get through TLS, tokens, proxies, dead name servers and NATs, and at what cost? |
 | [nodes-behind-nats](nodes-behind-nats.md) | How is a node found again after its address changes? |
+| [leaner-wire](leaner-wire.md) | What came off the bytes, the cipher and the hashes, why does parity keep the rest, and how does a valley cross to the new wire? |
 | [encrypted-datagrams](encrypted-datagrams.md) | Can datagrams be encrypted for under 3% of a node's processor time? |
 | [floods](floods.md) | How much traffic can a liar draw from the whole valley? |
 | [operators-page](operators-page.md) | How does one page show 4,000 gauges, and never look calm when it is out of date? |

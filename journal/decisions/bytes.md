@@ -1,5 +1,7 @@
 # What a node sends in flood
 
+**The coding of entries has been replaced: see [leaner-wire](leaner-wire.md).**
+
 A node of the full valley sent 490 kB a second, and the target was 400. The readings themselves are about 210 kB a second, of
 which 128 are their signatures. The simulator's count by kind of message showed that nearly all the rest is the price of spreading
 them: parity, and a signed header and a Merkle path on every shard. Votes and certificates are a small part.

@@ -1,5 +1,7 @@
 # Encrypted datagrams
 
+**Long payloads now have [a quicker form](leaner-wire.md#the-links-cipher).**
+
 ## The problem
 
 Datagrams between nodes were tagged and sent in the clear, which fails a security review. They were to be encrypted if that cost under 3% of a node's processor time, and otherwise only by a switch.
