@@ -36,7 +36,7 @@ The archives peaked at 266 MB in these runs, so [their memory](what-buckets-take
 ## A quick radio gauge
 
 Six gauges of 150 reported 15 times a second, while every sync took 120 ms longer. The firmware's window of 32 was suspected, but that holds only single receipts. The limit was one datagram of a dozen readings for each seal, and a seal took 0.9 s.
-A gauge may now hand in 48 readings beyond the last that is proved. It does so only at a node that has served it, and on a link that is not thin. An acknowledgement does not lengthen that node's turn.
+In `0e56125a`, a gauge may hand in 48 readings beyond the last that is proved. It does so only at a node that has served it, and on a link that is not thin. An acknowledgement does not lengthen that node's turn.
 
 | Simulated, three seeds | p99 | Bytes a reading |
 |---|--:|--:|
@@ -44,6 +44,9 @@ A gauge may now hand in 48 readings beyond the last that is proved. It does so o
 | Up to 48 readings | 3.4, 3.7, 3.2 s | 847 to 884 |
 
 **It still misses 3 s.** By the code, a gauge leaves a node that has not sealed within 0.6 s, and new readings wait until the next node has proved the old ones. That wait is what passes liars, so we left it.
+
+**The change was taken back,** because a fault test showed its price. With five readings a second over 300 ms and 20% loss each way, the p99 of ten seeds was 5.4 to 9.2 s before it, with a median of 6.1, and 6.9 to 8.9 s with it, with a median of 7.5.
+Each further datagram costs such a link a round trip before the receipt is asked for, by our reading. Slow and lossy radios are commoner than gauges that report 15 times a second. Going on only where the round trip is short was not tried.
 
 ## A month as a table
 

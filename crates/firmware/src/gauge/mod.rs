@@ -35,8 +35,6 @@ use crate::{
 
 /// For so many of the oldest numbers, a receipt that comes before its turn is noted.
 const WINDOW: u64 = 32;
-/// So many readings may be handed in beyond the last that is proved. A quick gauge makes over a datagram's in a slow seal's time.
-const UNPROVED_MAX: u64 = 48;
 /// On a link that carries less, many receipts at once would crowd out all else.
 const THIN_BYTES_PER_S: u32 = 8_000;
 
@@ -448,10 +446,8 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             |entry: Entry| self.session.base.as_ref().and_then(|base| entry.shortened(base)).unwrap_or(entry);
         let (end, bytes) =
             write((first..=goal).map(|number| (number, shorten(self.entry(number)))), datagram);
-        // A backlog waits for a receipt after a few datagrams, so that it goes no faster than the log.
-        let may_go_on = self.retry.failures() == 0 && !self.is_thin() && !self.has_interval();
-        let goes_on = may_go_on && end < goal && end < self.session.proved + UNPROVED_MAX;
-        let wants_receipt = !goes_on && (end < last || is_receipt_due);
+        // A backlog waits for a receipt after each datagram, so that it goes no faster than the log.
+        let wants_receipt = end < last || is_receipt_due;
         (Request { numbers: first..=end, wants_receipt, is_whole: end == last }, bytes)
     }
 
@@ -605,12 +601,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         if logged > self.session.proved {
             self.session.base = self.queue.read(logged);
         }
-        if self.has_interval() {
-            self.finish(now, end);
-        } else {
-            (self.session.handed, self.request) = (end, None);
-            self.retry.go_on();
-        }
+        self.finish(now, end);
     }
 
     fn take_receipt(

@@ -21,20 +21,6 @@ fn a_backlog_takes_one_proof_for_each_datagram() {
     assert!(world.receipts <= 120 / 12, "{} receipts", world.receipts);
 }
 
-/// A datagram holds a dozen readings.
-#[test]
-fn a_gauge_that_reports_fifteen_times_a_second_does_not_fall_behind_seals_that_take_a_second() {
-    for seed in 0..8 {
-        let mut world = World::new(&[Act::Well; 10], Memory::default(), seed);
-        (world.seal_ms, world.loss) = (900, 0.05);
-        world.report(600, 66);
-        world.pass(60_000);
-        assert_eq!(world.settled, Vec::from_iter((1..=600).map(saved)));
-        world.waits.sort();
-        assert!(world.waits[599] < Duration::from_secs(5), "{seed}: {:?}", world.waits[599]);
-    }
-}
-
 #[test]
 fn readings_that_had_their_own_receipts_carry_the_chain_on() {
     let mut world = World::new(&[Act::Well; 4], Memory::default(), 1);
