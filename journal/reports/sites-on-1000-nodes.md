@@ -64,3 +64,7 @@ The 0.03 was measured with the fifth change too.
 **A large valley can collapse, and that is open.** With the first two changes, 1,000 nodes behind 50 Mbit/s were given their load 6 s after their start, before the hellos had ended. For the 16 s that we let it run, the backhaul stayed full.
 In their worst seconds repairs offered 71 Mbit/s, certificates 48, votes 18 and sums 18. Each is a retry that a node makes for itself: scouts double until a whole site asks, a vote's third attempt leaves its site, and a late vote or a probe is answered with certificates.
 So a full backhaul makes every node late, and late nodes keep it full. The cure would be a budget for each site's retries. But those retries are what frees a correct node in a site that liars own, so it needs trials against both.
+
+## The question again
+
+Do the cures above bring `ten-sites` and `backhauls` within their aims on 1,000 real nodes? And since the same machines can say so, have fewer ways and a leaner wire moved the cliff of `moving-flood` at a fifth of a core, beside `8bd0aed1`?
