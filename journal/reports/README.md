@@ -36,3 +36,4 @@ These are reviews, checks and figures. Each is true of the commits that it names
 | [three-unexplained-events](three-unexplained-events.md) | Three unexplained events, tried again |
 | [second-reading-of-the-changed-tests](second-reading-of-the-changed-tests.md) | Do the scripts of the earlier bugs pass, and are the changed tests as strict as they were? |
 | [sites-on-1000-nodes](sites-on-1000-nodes.md) | Do the sites keep their figures among 1,000 real nodes? |
+| [reading-of-the-new-wire](reading-of-the-new-wire.md) | Do the new wire, the stamps and the upgrade from `8bd0aed1` hold, and are the changed tests as strict? |
