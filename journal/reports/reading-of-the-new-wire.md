@@ -16,7 +16,7 @@ Four nodes ran behind a relay that had no key, and that later sent some of their
 | 40 | None, since few datagrams bear a stamp |
 | 200 | All four, from the first burst to the end, 55 s later |
 
-The two nodes told the others of a queue, and were believed. Every node then ran one round at a time. At 20 readings a second and a round trip of 40 ms, the median wait was 142 to 172 ms, against 136 to 164 without replays. The cost at full load or on long paths was not measured.
+The two nodes told the others of a queue, and were believed. Every node then ran one round at a time. At 20 readings a second and a round trip of 40 ms, the median wait was 142 to 172 ms, against 134 to 164 without replays. The cost at full load or on long paths was not measured.
 
 A liar that has once forwarded datagrams holds all that this takes, so f liars can keep a valley throttled. A wider clock in the stamp would stop most of it, but not replays in a silence or after a restart, when a node must believe any clock. A whole cure needs a number that the receiver has chosen. Neither was built.
 
