@@ -13,9 +13,14 @@ use std::path::Path;
 use tidewatch_proof::redact::quoted;
 
 use self::sheet::{Mark, Row, Sheet, key_of};
-use self::station::{COLUMNS, Cells, calibration};
+use self::station::{COLUMNS, Cells, calibration, seems_to_calibrate};
 pub use self::station::{Facts, Role, Station, plain_url};
 use crate::settings::read_bytes;
+
+/// To pass such a column over would sign wrong values.
+const UNREAD_CALIBRATION: &str = "would change no value: title it just like `level.offset`, which is in metres, or \
+                                  `rain.scale`, and give a unit in the declaration. Rename a column that means \
+                                  something else";
 
 /// A sound list.
 #[derive(Debug)]
@@ -47,6 +52,10 @@ impl List {
         {
             faults.add(header.line, format!("two columns mean `{key}`"));
         }
+        let unread = header.cells.iter().zip(&keys).filter(|(_, key)| !key.is_empty() && !is_read(key));
+        for (title, _) in unread.clone().filter(|(_, key)| seems_to_calibrate(key)) {
+            faults.add(header.line, format!("{} {UNREAD_CALIBRATION}", quoted(title)));
+        }
         if let Some(why) = misshapen(&header, keys.len()) {
             faults.add(header.line, why);
         } else if rows.is_empty() {
@@ -67,7 +76,6 @@ impl List {
             }
         }
         find_twins(&stations, &mut faults);
-        let unread = header.cells.iter().zip(&keys).filter(|(_, key)| !key.is_empty() && !is_read(key));
         faults.or(Self { stations, unread: unread.map(|(title, _)| title.into()).collect() })
     }
 

@@ -1,5 +1,7 @@
 //! A table as spreadsheets save it: its separator, its header, the line of each row, and its decimal mark.
 
+use std::cmp::Reverse;
+
 use csv::{ReaderBuilder, StringRecord, Trim};
 use tidewatch_proof::redact::quoted;
 
@@ -35,7 +37,9 @@ impl Sheet {
             let header = rows.next().filter(|row| row.cells.iter().any(|title| key_of(title) == NAME))?;
             Some(Self { header, rows: rows.collect(), separator })
         };
-        SEPARATORS.into_iter().find_map(with_header).ok_or_else(|| {
+        // Under a wrong separator, a header such as `#;name` is one title that means `name` too.
+        let sheets = SEPARATORS.into_iter().filter_map(with_header);
+        sheets.min_by_key(|it| Reverse(it.header.cells.len())).ok_or_else(|| {
             let why = "the first row must name the columns, and one of them must be `name`";
             Faults::of(rows(text, b',').next().map_or(1, |row| row.line), why)
         })
@@ -55,10 +59,18 @@ fn rows(text: &str, separator: u8) -> impl Iterator<Item = Row> {
         let source = text[from..to].trim_start_matches(['\r', '\n']);
         line += line_ends(&text.as_bytes()[counted..to - source.len()]);
         counted = to - source.len();
-        let is_unclosed = source.trim_end().contains(['\r', '\n']) && source.matches('"').count() % 2 == 1;
+        let is_unclosed = source.trim_end().contains(['\r', '\n']) && !is_paired(source, separator);
         Some(Row { line, cells, is_unclosed })
     };
     std::iter::from_fn(next).filter(|row| row.cells.iter().any(|cell| !cell.is_empty()))
+}
+
+/// Whether every second quotation mark ends a cell or is doubled. The library takes any mark for the end, even another row's.
+fn is_paired(row: &str, separator: u8) -> bool {
+    let ends_cell = |rest: &str| {
+        rest.trim_start_matches(' ').bytes().next().is_none_or(|it| [separator, b'\r', b'\n'].contains(&it))
+    };
+    row.matches('"').count().is_multiple_of(2) && row.split('"').step_by(2).skip(1).all(ends_cell)
 }
 
 fn line_ends(bytes: &[u8]) -> usize {

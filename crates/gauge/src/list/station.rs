@@ -246,6 +246,14 @@ pub(super) fn calibration(column: &str) -> Option<String> {
     (kind.parse::<Kind>().is_ok() && ["offset", "scale"].contains(&key)).then(|| format!("{kind}.{key}"))
 }
 
+/// Whether a column such as `level_offset_cm`, `level_unit` or `offset` seems meant to change the values.
+pub(super) fn seems_to_calibrate(column: &str) -> bool {
+    let has = |test: fn(&str) -> bool| column.split('_').any(test);
+    has(|word| ["offset", "scale"].contains(&word))
+        || has(|word| ["unit", "units"].contains(&word))
+            && (has(|word| word.parse::<Kind>().is_ok()) || !column.contains('_'))
+}
+
 fn file_name(name: &str) -> String {
     let escape = |(at, it): (usize, char)| match it {
         '/' | '%' => format!("%{:02X}", u32::from(it)),

@@ -149,3 +149,28 @@ fn a_file_that_is_no_list_is_refused_with_the_cause() {
         assert!(faults(bytes)[0].starts_with(cause), "{:?}", faults(bytes));
     }
 }
+
+#[test]
+fn a_column_that_would_be_passed_over_at_the_cost_of_wrong_values_is_refused() {
+    for title in ["Level offset (m)", "level.offset [cm]", "Offset", "levle.offset", "level.unit", "Units"] {
+        let said = faults(format!("name,{title}\nweir,3"));
+        assert!(matches!(&said[..], [it] if it.contains(title) && it.contains("`level.offset`")), "{said:?}");
+    }
+    let list = List::parse(b"name,Flood level,Rain gauge type,Business unit\nweir,3,a,b").unwrap();
+    assert_eq!(list.unread.len(), 3);
+}
+
+#[test]
+fn a_quotation_mark_that_only_a_later_row_closes_swallows_no_row() {
+    for later in ["\"new site", "12\" pipe"] {
+        let said = faults(format!("name,notes\nweir,\"old site\nford,\nlock,{later}\n"));
+        assert_eq!(said, ["line 2: a quotation mark is not closed"]);
+    }
+}
+
+#[test]
+fn untitled_columns_do_not_hide_the_separator() {
+    for text in ["name;\nweir;\n", "#;name\n1;weir\n", "name\t\t\nweir\tx\t\n"] {
+        assert_eq!(List::parse(text.as_bytes()).unwrap().stations[0].name, "weir", "{text:?}");
+    }
+}
