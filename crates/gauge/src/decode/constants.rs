@@ -29,15 +29,23 @@ enum Habit {
     Settled,
     Naming,
     Varying,
+    /// It was settled, and has had another text in all of this input so far.
+    Doubted,
 }
 
 impl Constants {
     pub(super) fn begin_input(&mut self) {
-        self.fields.iter_mut().filter(|it| it.2 == Habit::Constant).for_each(|it| it.2 = Habit::Settled);
+        for (_, _, habit) in &mut self.fields {
+            match habit {
+                Habit::Constant => *habit = Habit::Settled,
+                Habit::Doubted => *habit = Habit::Naming,
+                _ => {}
+            }
+        }
         (self.last_ms, self.direction) = (None, 0);
     }
 
-    /// A row that is refused teaches nothing but which field names its station.
+    /// A row that is refused teaches nothing but which field may name its station.
     pub(super) fn check(&mut self, kind: Kind, names: &[Name], time_ms: Option<u64>) -> Result<(), String> {
         let step = time_ms.zip(self.last_ms).map(|(now, last)| now.cmp(&last) as i8);
         let goes_on = step.is_none_or(|step| step != 0 && step != -self.direction);
@@ -46,18 +54,32 @@ impl Constants {
             (fold(key), fold(hash(name.text.trim_start_matches('0').bytes())))
         };
         let names = || names.iter().filter(|name| !name.is_sure).map(|name| (name, hashes(name)));
+        let direction = step.filter(|&step| step != 0).unwrap_or(self.direction);
+        let mut strange = None;
         for (name, (key, text)) in names() {
-            let Some((_, _, habit)) = self.fields.iter_mut().find(|it| it.0 == key && it.1 != text) else {
-                continue;
+            let Some((_, first, habit)) = self.fields.iter_mut().find(|it| it.0 == key) else { continue };
+            let has_changed = *first != text;
+            *habit = match *habit {
+                Habit::Settled if has_changed => Habit::Doubted,
+                // In a download that has its newest row first, a state always changes at the top, and back below.
+                Habit::Doubted if !has_changed && step == Some(-1) && goes_on => Habit::Varying,
+                Habit::Doubted if !has_changed || step == Some(1) => Habit::Naming,
+                Habit::Constant if has_changed && !goes_on => Habit::Naming,
+                other => other,
             };
-            if matches!(habit, Habit::Settled | Habit::Naming) || *habit == Habit::Constant && !goes_on {
-                *habit = Habit::Naming;
-                return Err(format!(
-                    "{} stands in a field that never changed before, so it may be another station's: declare the \
-                     name or names to take as `station`, or list that field in `remarks`",
-                    quoted(&name.text)
-                ));
+            if *habit == Habit::Doubted {
+                (self.last_ms, self.direction) = (time_ms, direction);
             }
+            if has_changed && matches!(habit, Habit::Doubted | Habit::Naming) {
+                strange.get_or_insert(name);
+            }
+        }
+        if let Some(name) = strange {
+            return Err(format!(
+                "{} stands in a field that never changed before, so it may be another station's: declare the name \
+                 or names to take as `station`, or list that field in `remarks`",
+                quoted(&name.text)
+            ));
         }
         for (name, (key, text)) in names() {
             let has_room = self.fields.len() < FIELDS_MAX;
@@ -72,8 +94,7 @@ impl Constants {
                 _ => {}
             }
         }
-        self.last_ms = time_ms;
-        self.direction = step.filter(|&step| step != 0).unwrap_or(self.direction);
+        (self.last_ms, self.direction) = (time_ms, direction);
         Ok(())
     }
 }

@@ -42,8 +42,9 @@ impl Name {
     /// `None` for a flag of a letter or two, a unit, a date or an amount.
     pub(super) fn possible(label: u32, text: &str) -> Option<Self> {
         let is_number = || text.trim_start_matches('-').bytes().all(|it| b"0123456789.,".contains(&it));
+        let is_tag = || prose::is_whole(text) || prose::is_code(text);
         let is_name = text.len() > 2
-            && if is_number() { prose::is_whole(text) } else { Unit::named(text).is_none() && !is_nan(text) }
+            && if is_number() { is_tag() } else { Unit::named(text).is_none() && !is_nan(text) }
             && prose::has_name(text);
         is_name.then(|| Self { label, text: text.into(), is_sure: false })
     }

@@ -40,7 +40,7 @@ pub(super) struct Preamble {
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 struct Title {
     standing: Standing,
-    /// The first line that the station's own rows did not have.
+    /// The first line that the station's own rows did not have, or its first word.
     line: String,
 }
 
@@ -127,7 +127,10 @@ impl Preamble {
         }
         let hash = fold(label([&*name]));
         if self.next.line.is_empty() && !self.own.contains(&hash) {
-            self.next.line = text[..text.floor_char_boundary(QUOTE_BYTES_MAX)].into();
+            // The owner needs its beginning, even if the whole may not be shown.
+            let is_shown = quoted(text).contains(text);
+            let start = text.split_whitespace().next().filter(|_| !is_shown).unwrap_or(text);
+            self.next.line = start[..start.floor_char_boundary(QUOTE_BYTES_MAX)].into();
         }
         if self.pending.len() == LINES_MAX {
             self.pending[LINES_MAX - 1] = self.pending[LINES_MAX - 1].wrapping_add(hash);

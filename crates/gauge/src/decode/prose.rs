@@ -24,7 +24,7 @@ pub(super) fn units(text: &str) -> Vec<Unit> {
         let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
         for (at, word) in words.iter().enumerate() {
             let (before, next) = (at.checked_sub(1).map(|at| words[at]), words.get(at + 1).copied());
-            let has_amount = before.is_some_and(|it| it.starts_with(char::is_numeric) && !is_fraction(it));
+            let has_amount = before.is_some_and(|it| is_number(it) && !is_fraction(it));
             // As the `mm` of `hh:mm` and `JJJJ-MM-TT`.
             let is_doubled = |it: &str| it.len() > 1 && it.bytes().all(|own| own == it.as_bytes()[0]);
             let is_pattern = is_doubled(word) && before.into_iter().chain(next).any(is_doubled);
@@ -37,6 +37,11 @@ pub(super) fn units(text: &str) -> Vec<Unit> {
         }
     }
     found
+}
+
+/// One such as `15min` has its own unit already.
+fn is_number(word: &str) -> bool {
+    word.starts_with(char::is_numeric) && word.ends_with(char::is_numeric)
 }
 
 /// Whether it makes a finer unit of the one behind it, as in `0.01 ft` and `1/10 mm`.
@@ -61,8 +66,8 @@ pub(super) fn has_name(text: &str) -> bool {
 
 /// Its words without dates, times, amounts and units. A whole number at the end stays, since stations have such numbers.
 pub(super) fn name_in(text: &str) -> String {
-    let text = with_points(text);
-    let words = Vec::from_iter(words(&text));
+    let pointed = with_points(text);
+    let words = Vec::from_iter(words(&pointed));
     let is_calendar = |word: &str| ["%b", "%B", "%a", "%A"].iter().any(|it| strtime::parse(it, word).is_ok());
     let is_spelt_date = words.iter().any(|it| is_whole(it)) && words.iter().any(|it| is_calendar(it));
     let mut name = String::new();
@@ -81,7 +86,7 @@ pub(super) fn name_in(text: &str) -> String {
         if !(is_amount
             || is_of_date
             || is_of_time
-            || is_figure(word)
+            || is_figure(word) && !(is_code(word) && text.contains(word))
             || Unit::named(word).is_some_and(|_| is_unit))
         {
             name.extend([word, " "]);
@@ -100,6 +105,18 @@ fn with_points(text: &str) -> String {
 
 pub(super) fn is_whole(word: &str) -> bool {
     word.bytes().all(|it| it.is_ascii_digit())
+}
+
+/// Whether it is three numbers, such as `12.209.0` or `54-001-1`, that are no date, no time and no grouped amount.
+pub(super) fn is_code(word: &str) -> bool {
+    let parts = word.split(['.', '-', '/']).map(|it| Some((it.len(), it.parse::<u32>().ok()?)));
+    let Some([first, second, third]) = parts.collect::<Option<Vec<_>>>().and_then(|it| it.try_into().ok())
+    else {
+        return false;
+    };
+    let is_day = |(digits, number): (usize, u32)| digits <= 2 && (1..=31).contains(&number);
+    let is_date = is_day(second) && (is_day(first) || is_day(third));
+    !is_date && !matches!((second, third), ((2, ..60), (2, ..60)) | ((3, _), (3, _)))
 }
 
 /// Whether it is a date, a time, a fraction or a number that ends in its unit.

@@ -13,6 +13,8 @@ use super::{Pass, digest};
 const FRAMES_MAX: usize = 8;
 /// For so many periods, a frame that no other has followed is still being repeated, however low its number is.
 const REPEAT_PERIODS: u64 = 4;
+/// The same where no period is declared, as for a level.
+const REPEAT_S: u32 = 3600;
 /// A sender that has joined again may use so many frames at once, before its first amount.
 const JOIN_FRAMES: u32 = 16;
 /// What the network servers of LoRaWAN and Sigfox call the number.
@@ -69,7 +71,7 @@ impl Pass<'_> {
         };
         let frames = &self.state.added.frames;
         let Some(place) = frames.iter().position(|it| it.is_frame_of(&own)) else {
-            return self.unremembered(own);
+            return self.unremembered(own, frame);
         };
         let first = frames[place];
         if time_ms.is_some() && first.time_s == own.time_s {
@@ -82,7 +84,11 @@ impl Pass<'_> {
         };
         let between = frames.iter().enumerate().filter(is_between).count() as u64;
         let (periods, count) = (self.periods_between(&first, &own), own.count.map_or(u64::MAX, u64::from));
-        let is_too_soon = periods.max(between + 1) < count || between == 0 && periods <= REPEAT_PERIODS;
+        let is_recent = match self.declaration.rain().period_ms {
+            Some(_) => periods <= REPEAT_PERIODS,
+            None => first.time_s.abs_diff(own.time_s) <= REPEAT_S,
+        };
+        let is_too_soon = periods.max(between + 1) < count || between == 0 && is_recent;
         if first.values == own.values && !first.is_stuck && is_too_soon {
             return Sending::Again;
         }
@@ -92,10 +98,11 @@ impl Pass<'_> {
 
     /// A number below all the last ones is an old frame's, unless the counter can have restarted or the sender been replaced.
     /// Such a frame's rain did not fall now, even if this is its first arrival.
-    fn unremembered(&self, own: Seen) -> Sending {
+    fn unremembered(&self, own: Seen, frame: &str) -> Sending {
         let frames = &self.state.added.frames;
         let Some(newest) = frames.first() else { return Sending::Unknown(Some(own)) };
-        if own.count.is_none() || frames.iter().any(|it| it.count <= own.count) {
+        let has_joined = frame.split_once(" @").is_some_and(|(_, session)| !newest.is_of_session(session));
+        if has_joined || own.count.is_none() || frames.iter().any(|it| it.count <= own.count) {
             return Sending::New(own);
         }
         let is_out_of_turn = own.time_s >= newest.time_s && self.periods_between(newest, &own) <= 1;
@@ -123,6 +130,12 @@ impl Pass<'_> {
 }
 
 impl Seen {
+    /// Of a frame that [`in_json`] has found.
+    fn is_of_session(&self, session: &str) -> bool {
+        self.count
+            .is_some_and(|count| digest(&[format!("{count} @{session}").as_bytes()]) as u32 == self.number)
+    }
+
     fn is_frame_of(&self, other: &Self) -> bool {
         (self.number, self.kinds) == (other.number, other.kinds)
     }

@@ -238,6 +238,7 @@ fn a_unit_counts_in_prose_that_names_no_column_and_is_not_english() {
         "# Wasserstand am Wehr in ft",
         "# Hauteur d'eau en ft au pont",
         "# Einheit:ft",
+        "# Stage 15min ft",
         "Pegel/ft",
         "# 水位单位ft",
         "# Уровень воды, ft",

@@ -125,3 +125,22 @@ fn each_frame_counts_exactly_once() {
         assert_eq!(frames(&rows), ["7"; 20].join(" "), "{rows}");
     }
 }
+
+#[test]
+fn a_sender_with_another_session_loses_no_amount_whatever_its_number() {
+    let uplink = |(nth, (number, session)): (u64, (u32, &str))| {
+        let time = START_S + 600 * nth;
+        (NOW_MS, format!(r#"{{"t":{time},"r":{nth},"fCnt":{number},"devAddr":"{session}"}}"#))
+    };
+    let rain =
+        |last| signed(&format!("format = 'json'\n{KEYS}"), (1..).zip([(900, "a"), (40, last)]).map(uplink)).0;
+    assert_eq!([rain("b"), rain("a")], ["1 2", "1"]);
+}
+
+#[test]
+fn a_steady_level_under_a_low_number_that_stands_still_is_passed_over_for_an_hour_at_most() {
+    let rows =
+        String::from_iter([0, 30, 60, 90, 120].map(|minute| format!("{},1,2\n", START_S + 60 * minute)));
+    let values = read("time.from = 't'\nlevel.from = 'h'\nframe = 'n'", format!("t,n,h\n{rows}")).values();
+    assert_eq!(values, "level=2 level=2 level=2");
+}

@@ -122,6 +122,8 @@ fn a_second_station_that_only_a_title_names_is_not_signed() {
         ("\"Plot Title: @ 2026-11-03\"", "Ridge", "Vale"),
         ("# USGS @ POTOMAC RIVER", "01646500", "01646502"),
         ("# Stage in m at @", "Weir", "Ford"),
+        ("# Stasjon @", "12.209.0", "12.212.0"),
+        ("# @", "54-001-1", "54-002-1"),
     ] {
         let [first, second] = [own, other].map(|name| form.replace('@', name));
         for (keys, values, skipped) in [
@@ -159,6 +161,8 @@ fn one_stations_title_may_vary_in_its_dates_and_amounts_and_have_lines_that_come
         ("# File weir_20261103.csv", "# File weir_20261104.csv"),
         ("# Batterie: 12,6 V, 85 %", "# Batterie: 12 V, 84%"),
         ("# 96 rows", "# 95 rows"),
+        ("# 3.11.26 08.00.00", "# 12/31/2026 9.45.10"),
+        ("# Volume: 1,234.5 / 1.234.567", "# Volume: 1,236.5 / 1.234.568"),
         ("# Battery:\n# 12.6", "# Battery:\n# 12.5"),
         ("# Cleaned", ""),
         ("", "# Cleaned"),
@@ -227,6 +231,10 @@ fn a_second_station_that_a_field_of_any_name_shows_is_not_signed() {
         ("", &["0=4711 1=4711", "2=4712 3=4712"], "1 2"),
         ("", &["0=Weir 0=Ford 1=Ford 2=Weir"], "1 4"),
         ("", &["0=Weir 2=Weir 1=Ford 3=Ford"], "1 2"),
+        ("", &["0=12.209.0", "1=12.212.0"], "1"),
+        ("", &["1=Weir 0=Weir", "3=Ford 3=Weir 2=Ford 2=Weir"], "1 2 4 6"),
+        ("", &["1=Weir 0=Weir", "3=Ford 2=Ford", "5=Ford 4=Weir", "6=Ford"], "1 2 6"),
+        ("", &["0=Weir", "1=Ford 2=Ford 1=Weir 3=Ford"], "1 4"),
         ("station = 'Ford'", &["0=Weir 1=Ford 2=Weir"], "2"),
         ("remarks = 'Ort'", &["0=Ann", "1=Bob"], "1 2"),
     ] {
@@ -247,4 +255,23 @@ fn a_field_that_changes_as_time_goes_on_is_a_state() {
     ] {
         assert_eq!(with_field("", inputs), ["1 2 3"; 2], "{inputs:?}");
     }
+}
+
+#[test]
+fn a_state_that_first_changes_at_the_top_of_a_download_is_signed_from_the_next_one_on() {
+    let inputs = ["1=calm 0=calm", "3=alarm 2=alarm 1=calm", "4=alarm 3=alarm 2=alarm"];
+    assert_eq!(with_field("", &inputs), ["1 2 5 6 7 8"; 2]);
+}
+
+#[test]
+#[should_panic(expected = "a flood's rows are skipped")]
+fn known_issue_a_state_that_first_changes_between_two_inputs_costs_no_row() {
+    assert_eq!(with_field("", &["0=calm", "1=alarm", "2=alarm"]), ["1 2 3"; 2], "a flood's rows are skipped");
+}
+
+#[test]
+fn a_long_title_is_named_by_its_beginning() {
+    let [one, next] =
+        ["ford_261104101240", "ford_261204091100"].map(|it| format!("FILENAME : C:/Diver/Exports/{it}.CSV"));
+    titled("", &[&one, &next]).is(&["level=1"], &["`FILENAME` above it"]);
 }
