@@ -86,7 +86,7 @@ pub(super) fn name_in(text: &str) -> String {
         if !(is_amount
             || is_of_date
             || is_of_time
-            || is_figure(word) && !(is_code(word) && text.contains(word))
+            || is_figure(word) && !(is_code(word) && self::words(text).any(|it| it == *word))
             || Unit::named(word).is_some_and(|_| is_unit))
         {
             name.extend([word, " "]);
@@ -110,10 +110,8 @@ pub(super) fn is_whole(word: &str) -> bool {
 /// Whether it is three numbers, such as `12.209.0` or `54-001-1`, that are no date, no time and no grouped amount.
 pub(super) fn is_code(word: &str) -> bool {
     let parts = word.split(['.', '-', '/']).map(|it| Some((it.len(), it.parse::<u32>().ok()?)));
-    let Some([first, second, third]) = parts.collect::<Option<Vec<_>>>().and_then(|it| it.try_into().ok())
-    else {
-        return false;
-    };
+    let parts: Option<Vec<_>> = parts.collect();
+    let Some(&[first, second, third]) = parts.as_deref() else { return false };
     let is_day = |(digits, number): (usize, u32)| digits <= 2 && (1..=31).contains(&number);
     let is_date = is_day(second) && (is_day(first) || is_day(third));
     !is_date && !matches!((second, third), ((2, ..60), (2, ..60)) | ((3, _), (3, _)))

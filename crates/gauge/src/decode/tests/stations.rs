@@ -271,7 +271,11 @@ fn known_issue_a_state_that_first_changes_between_two_inputs_costs_no_row() {
 
 #[test]
 fn a_long_title_is_named_by_its_beginning() {
-    let [one, next] =
-        ["ford_261104101240", "ford_261204091100"].map(|it| format!("FILENAME : C:/Diver/Exports/{it}.CSV"));
-    titled("", &[&one, &next]).is(&["level=1"], &["`FILENAME` above it"]);
+    let [one, next] = ["ford_261104101240", "ford_261204091100"]
+        .map(|it| format!("FILENAME : C:/Diver/Exports/{it}_X1.CSV"));
+    let outcome = titled("", &[&one, &next]);
+    assert!(
+        outcome.values() == "level=1" && outcome.reasons[0].contains("`FILENAME` above it"),
+        "{outcome:?}"
+    );
 }
