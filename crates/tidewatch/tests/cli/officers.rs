@@ -64,6 +64,16 @@ fn a_statement_has_receipts_keeps_its_words_as_text_and_is_in_no_export() {
 }
 
 #[test]
+fn a_name_that_is_another_gauges_id_suspends_neither() {
+    let site = staffed();
+    enact(&site, "set-gauge gauge-3 --name 1");
+    let complaint = site.fail("officer suspend 1 --for 1h --reason lifted --key ann.key", "");
+    assert!(complaint.contains("+1 for the first, or +3 for the second"), "{complaint}");
+    say(&site, "ann", "suspend +3 --for 1h --reason lifted");
+    assert!(site.run("officer status", "").contains("ann suspends 1 for"));
+}
+
+#[test]
 fn a_statement_that_is_sent_again_counts_once_and_a_revoked_or_unknown_key_has_none() {
     let site = staffed();
     say(&site, "ann", "suspend gauge-0 --for 1h --reason lifted --receipt receipt");
@@ -87,6 +97,7 @@ fn a_statement_that_is_sent_again_counts_once_and_a_revoked_or_unknown_key_has_n
         (&format!("approve {slip} --yes --key bob.key"), "no proposal"),
         ("propose long.toml --reason x --key ann.key", "over 64 KiB"),
         ("note hello --key eve.key", "no officer with this key"),
+        ("note hello", "name yours with --key"),
         ("note hello --key sensors/0.key", "key of the gauge"),
         ("suspend bob --for 1h --reason x --key ann.key", "no gauge"),
         ("suspend gauge-0 --for 32d --reason x --key ann.key", "31 days"),

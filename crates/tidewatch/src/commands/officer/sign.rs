@@ -46,6 +46,11 @@ impl Signer {
         if let Some(path) = self.receipt.as_ref().filter(|path| path.exists()) {
             bail!("{} exists, and may be an earlier receipt: give another --receipt", path.display());
         }
+        ensure!(
+            self.key.exists(),
+            "there is no key at {}: name yours with --key or TIDEWATCH_OFFICER_KEY. A station list's is in keys/",
+            self.key.display()
+        );
         let secret = SensorSecret::from_seed(secret_file::read(&self.key)?);
         let reader = self.connect.reader(self.connect.roster()?, None)?;
         let minutes = timeout(self.timeout, current(&reader)).await.ok().context(
