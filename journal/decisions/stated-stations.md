@@ -62,3 +62,5 @@ None of these alternatives was built:
 - **No unread text may ever change.** Rename `Weir, Weir, Ford` to `calm, calm, alarm`, and two stations' rows become one station's, byte for byte. Here a refusal is not the safer choice, since a state first changes just when the flood comes, and the gauge would stop then. So such a change is signed, and the manual says so. For the same reason the list of names such as `site_no` stays: it can only add refusals, and catches stations whose times never meet.
 
 The price is paid by a state that first changes exactly between two files, and by a comment on something else, such as `Precipitation, total, inches` above a level with no `unit`. Both are refused until `remarks` lists them. The source grew again, since three short lists went and two memories came.
+
+[A second reader](../reports/a-nights-duty.md#what-no-program-can-tell-apart) found that price higher, and mended five cases.
