@@ -135,3 +135,10 @@ Both pass now that stamps are not charged to the link. The third bounds a return
 
 With sites named, two seeds in 40 still took 3.1 and 3.5 s on 500 kbit/s. In the one that we traced, four rounds had piled up before the queue was found, and the limit of 1 s then let a further round in each second while those drained.
 A round now waits 1 s for each unsealed one, up to three. The worst of the 40 then took 2.8 s, though that build had other changes too. On 300 kbit/s, 8 of 40 still miss, by up to 2.2 s, where 9 did.
+
+### What is wrong with stamps
+
+We had reasoned that old stamps would be told from new ones. That holds for their times, and not for their numbers, which have eight bits. An independent check replayed 200 old datagrams on each of four ways, and all four real nodes took the gaps for losses and throttled.
+On a wide link that raised the median from 134–164 ms to 142–172 ms. It is open. Wider numbers, tied to the sender's start, should cure it.
+
+Believing peers also had a cost that the first tests missed. When three paths turn long, the near nodes soon take that for the path and stop throttling, but the far ones had believed them for 30 s. All 27 seeds of `satellite-three` missed with that.
