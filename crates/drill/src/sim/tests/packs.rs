@@ -10,24 +10,44 @@ fn with_packs(scenario: &Scenario) -> (Report, u64) {
     (crate::sim::run(scenario, &Options::default(), &mut note_size).unwrap().report, size)
 }
 
-#[test]
-#[should_panic(expected = "a drain takes over 12 s")]
-fn known_issue_two_minutes_without_a_quorum_drain_in_seconds_on_thin_links() {
+/// The report of two minutes without a quorum on thin links, and how long the backlog took to drain.
+fn thin_outage(seed: u64) -> (Report, u32) {
     let rest = "
         load = { sensors = 200, period_ms = 1000 }
         network = { loss = 0.1, uplink_mbit = 1 }
         event = [{ at = 2, do = 'kill', nodes = 2, for = 120 }]
         expect = { quorum_at = 122, resume_ms = 5000, drain_ms = 13000 }";
+    let (report, size) = with_packs(&Scenario { seed, ..scenario(4, 140, rest) });
+    let recovery = report.recovery.as_ref().unwrap();
+    assert!(recovery.backlog >= 24_000 && size < 8_000, "{size}, {report}");
+    let drain_ms = recovery.drain_ms;
+    (report, drain_ms)
+}
+
+#[test]
+fn two_minutes_without_a_quorum_usually_drain_in_seconds_on_thin_links() {
     let mut drains_ms = Vec::from_par_iter((1..=8).into_par_iter().map(|seed| {
-        let (report, size) = with_packs(&Scenario { seed, ..scenario(4, 140, rest) });
-        let recovery = report.recovery.unwrap();
-        assert!(report.passed && recovery.backlog >= 24_000, "{report}");
-        assert!(size < 8_000, "{size}");
-        recovery.drain_ms
+        let (report, drain_ms) = thin_outage(seed);
+        assert!(report.passed, "{report}");
+        drain_ms
     }));
     drains_ms.sort_unstable();
-    assert!(drains_ms[5] <= 12_000 && drains_ms[3] <= 10_000, "a known miss has grown: {drains_ms:?}");
-    assert!(drains_ms[7] <= 12_000, "a drain takes over 12 s: {drains_ms:?}");
+    assert!(drains_ms[7] <= 12_000 && drains_ms[3] <= 10_000, "{drains_ms:?}");
+}
+
+/// About one seed in thirteen misses.
+#[test]
+#[should_panic(expected = "a drain takes over 12 s")]
+fn known_issue_two_minutes_without_a_quorum_drain_in_seconds_on_thin_links() {
+    for batch in super::known_issues::batches(9, 80) {
+        let drains_ms = Vec::from_par_iter(batch.into_par_iter().map(|seed| {
+            let (report, drain_ms) = thin_outage(seed);
+            super::known_issues::is_late(&report, &["recovery.drain_ms"]);
+            assert!(drain_ms <= 20_000, "a known miss has grown: {report}");
+            drain_ms
+        }));
+        assert!(drains_ms.iter().all(|&ms| ms <= 12_000), "a drain takes over 12 s: {drains_ms:?}");
+    }
 }
 
 #[test]

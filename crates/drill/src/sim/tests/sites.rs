@@ -82,12 +82,14 @@ fn known_issue_liars_who_flood_the_backhauls_stall_no_reading_for_long() {
     );
 }
 
-/// The same beside power cuts, where nothing is saved for 64 s.
+/// The same beside power cuts, where nothing is saved for up to 64 s. About half of all seeds miss.
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_flood_between_named_sites_does_not_stop_a_restarted_quorum() {
     let trial = Trial::draw(249, Valleys { sparse: true, ..Valleys::default() });
-    let report = simulate(&Scenario { named_share: None, ..trial.scenario }, &trial.options).report;
-    let is_late = super::known_issues::is_late(&report, &["a connected quorum left"]);
-    assert!(!is_late, "a promise of time is missed: {report}");
+    let mut late = Vec::from_par_iter([trial.scenario.seed, 1, 2, 3, 4, 5, 6].into_par_iter().map(|seed| {
+        simulate(&Scenario { named_share: None, seed, ..trial.scenario.clone() }, &trial.options).report
+    }));
+    late.retain(|report| super::known_issues::is_late(report, &["a connected quorum left"]));
+    assert!(late.is_empty(), "a promise of time is missed: {}", late[0]);
 }
