@@ -142,3 +142,12 @@ We had reasoned that old stamps would be told from new ones. That holds for thei
 On a wide link that raised the median from 134–164 ms to 142–172 ms. It is open. Wider numbers, tied to the sender's start, should cure it.
 
 Believing peers also had a cost that the first tests missed. When three paths turn long, the near nodes soon take that for the path and stop throttling, but the far ones had believed them for 30 s. All 27 seeds of `satellite-three` missed with that.
+
+Both pass now that stamps are not charged to the link. The third bounds a returning site's history at 11 MB, and saw 11.7. In six seeds of a like scenario, about 8.5 MB cross as a rule, and 11 to 15 MB did in one seed before and in two after. Why some seeds fetch more has not been traced.
+
+## Hearsay outlived its witnesses
+
+`satellite-three` came to miss in all of 27 seeds, with one round a second. When three paths turned long, the near nodes took that for a queue and told of it, and then found it to be a path and went on.
+The far nodes find all their peers slow, so they could only believe it, and stayed throttled for 30 s.
+
+A node that has found a queue now tells of it for as long as it is throttled, and takes that back if it was a path. Hearsay ends 2 s after the last such word.

@@ -94,7 +94,12 @@ impl Stamps {
 
     /// Has the next stamps tell of a queue that this node has found itself. Hearsay is not passed on, or it would never end.
     pub(crate) fn tell_of_queue(&mut self, now: Time) {
-        self.queued_until = now + SURVEY_EVERY * 2;
+        self.queued_until = now + THROTTLED_FOR;
+    }
+
+    /// Takes that back, since it was a longer path.
+    pub(crate) fn recant(&mut self) {
+        self.queued_until = Time::ZERO;
     }
 
     /// How many peers tell of one.

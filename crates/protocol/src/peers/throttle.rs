@@ -9,8 +9,8 @@ use crate::tuning::*;
 
 #[derive(Default)]
 pub(crate) struct Throttle {
-    /// When there last was a queue, unless that is long ago.
-    queued_at: Option<Time>,
+    /// Until when it is on, if it is.
+    until: Option<Time>,
     /// The longest wait in it during this round.
     wait: Time,
     /// The bytes that a vertex may have behind a queue.
@@ -20,15 +20,20 @@ pub(crate) struct Throttle {
 impl Throttle {
     /// Whether there has lately been a queue.
     pub(crate) fn is_on(&self) -> bool {
-        self.queued_at.is_some()
+        self.until.is_some()
     }
 
     pub(crate) fn step(&mut self, now: Time) {
-        self.queued_at.take_if(|at| now > *at + THROTTLED_FOR);
+        self.until.take_if(|until| now > *until);
     }
 
     pub(crate) fn on_queue(&mut self, wait: Time, now: Time) {
-        (self.queued_at, self.wait) = (Some(now), self.wait.max(wait));
+        (self.until, self.wait) = (Some(now + THROTTLED_FOR), self.wait.max(wait));
+    }
+
+    /// Notes that peers tell of a queue. Only they can find it to be a longer path, so this lasts little longer than their word.
+    pub(crate) fn on_hearsay(&mut self, now: Time) {
+        self.until = self.until.max(Some(now + THROTTLED_SURVEY_EVERY));
     }
 
     /// Notes that a round begins, and what a lane has lately carried in one. Room that is not used does not grow.
@@ -40,7 +45,7 @@ impl Throttle {
 
     /// Forgets the queue.
     pub(crate) fn lift(&mut self) {
-        self.queued_at = None;
+        self.until = None;
     }
 
     /// The most bytes of a vertex.
@@ -62,4 +67,17 @@ fn vertices_shrink_while_rounds_wait_long_and_grow_back_as_far_as_they_are_fille
     assert_eq!([(); 4].map(|()| round(ROUND_WAIT / 3, 7_000)), [10, 12, 14, 14]);
     throttle.step(THROTTLED_FOR * 2);
     assert!(!throttle.is_on() && throttle.room() > 1e9);
+}
+
+#[test]
+fn hearsay_ends_soon_after_the_last_word_and_cuts_no_own_finding_short() {
+    let is_on_later = |has_found: bool| {
+        let mut throttle = Throttle::default();
+        has_found.then(|| throttle.on_queue(ROUND_WAIT, Time::ZERO));
+        throttle.on_hearsay(Time::ZERO);
+        assert!(throttle.is_on());
+        throttle.step(THROTTLED_FOR / 2);
+        throttle.is_on()
+    };
+    assert_eq!([false, true].map(is_on_later), [false, true]);
 }
