@@ -236,7 +236,9 @@ fn known_issue_starving_delays_no_reading_on_thin_links() {
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_starving_and_late_relays_delay_no_reading_on_thin_links() {
     let ceiling = Ceiling { seeds: 15, late: 4, ms: 5300 };
-    assert_timely("tardy-starve", SOMETIMES, ceiling);
+    assert_timely_if("known-issues/tardy-starve", ceiling, |it| {
+        (it.load.sensors, it.network.loss) = (600, 0.2)
+    });
 }
 
 #[test]
