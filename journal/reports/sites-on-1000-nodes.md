@@ -54,7 +54,18 @@ The real nodes sent 42 more datagrams a second than the simulated ones, and a se
 | That is judged at the second datagram, searches there ask one neighbour at a time, and a node greets its own site first | | 0.03 | | 10.9 s |
 | A large site's probes stay at home in trouble too, and its surveys are brief | | | 1.4 | **18.2 s** |
 
-The 0.03 was measured with the fifth change too.
+The 0.03 was measured with the fifth change too. That change seemed to cost the restart 7 s, so we ran `87115f27` and `2d2c3fa2` on more seeds, with 20 s between the start and the load.
+The one seed had misled us, and the last column above says little. `backhauls` ran for 10 s here, with the kill after 4.
+
+| | Seeds | Without the probes' change | With it |
+|---|--:|--:|--:|
+| The restart of 300, p99 in s: median and range | 12 | 15.5, 12.8 to 17.2 | 11.5, 10.3 to 17.2 |
+| `backhauls` with 400 nodes, p99 in s | 6 | 0.68 to 1.00 | 0.52 to 0.78 |
+| With 1,000 nodes, p99 in s | 3 | 1.08, 1.29, and one that outlasted our limit of 90 s | **1.09, 1.49, 1.43** |
+| Their backhaul, Mbit/s | | 25.8, 17.7 | 17.8, 14.0, 18.4 |
+| Of that, probes | | 7.7, 4.6 | 2.0, 1.7, 2.3 |
+
+So 1,000 simulated nodes still miss the 1 s, and the probes' change saves them bytes but no time. Timeout votes still leave their sites one by one, which takes 0.6 to 1.7 Mbit/s.
 
 - **Hellos.** A fixed budget for the valley would have suited only one width of backhaul, and would have made a lone restart take 20 s. A node knows that it is not alone from the hellos that it gets.
 - **The mesh.** A peer that had never been heard was missing after two datagrams. That began a search of the whole valley, which gave a route to every other such peer without trying it directly. That would explain the real nodes' 33 relayed peers.
