@@ -29,4 +29,4 @@ Gauges also [stayed with their lying homes](../decisions/lying-homes.md) once th
 
 ## The test
 
-[`small-ambush`](../../scenarios/known-issues/small-ambush.toml) and [`small-lurk`](../../scenarios/known-issues/small-lurk.toml) are expected failures.
+[`small-ambush`](../../scenarios/known-issues/small-ambush.toml), on longer paths, and [`small-lurk`](../../scenarios/known-issues/small-lurk.toml) are expected failures.

@@ -94,6 +94,17 @@ Of 92 seeds of `thaw`, 90 resumed within 2.5 s, and two took 4.1 and 4.4 s. We t
 The timeout certificate came 3.3 s later, when the wait for a certificate had run out in all lanes. The spell had left that wait at 1.8 s there, against 0.55 s later. A bare quorum needs every node's timeout vote.
 This may be the known miss of 5.1 s, but that seed was not found, and nothing was changed.
 
+## Three misses that no longer show
+
+With the other changes of timing that came at the same time, `small-ambush` missed in none of 31 seeds, `thaw` in none of 511, and a path that turns to 600 ms in none of 254. We did not find out which change did that, and the last two may be chance.
+Each keeps its ceiling in a passing test. Longer paths still show the misses, and are the expected failures now:
+
+| Case | Seeds that miss | Their figures, s |
+|---|--:|--:|
+| `small-ambush`, with delays of 15 to 50 ms | 3 of 3 | 3.3 to 5.1 |
+| `thaw`, on round trips of 240 ms | 2 of 15 | 5.4, 5.5 |
+| A path that turns to 800 ms | 5 of 31 | 4.0 to 6.1 |
+
 ## The constants
 
 Six constants now follow from those that they restated, with no change of value. No rule was removed.

@@ -19,14 +19,19 @@ pub(super) struct Ceiling {
 impl Ceiling {
     /// Asserts the ceiling, and then the promise on up to so many seeds.
     pub(super) fn assert_timely(self, scenario: &Scenario, options: &Options, seeds: u64) {
-        let report = |seed| simulate(&Scenario { seed, ..scenario.clone() }, options).report;
         for batch in std::iter::once(1..self.seeds + 1).chain(batches(self.seeds + 1, seeds)) {
             let times = batch.clone().count().div_ceil(self.seeds as usize);
-            let mut late = Vec::from_par_iter(batch.into_par_iter().map(report));
-            late.retain(|report| is_late(report, &["over the limit"]));
+            let late = misses(scenario, options, batch);
             Self { late: self.late * times, ..self }.hold(late.iter().map(worst_figure).collect());
             assert!(late.is_empty(), "a promise of time is missed: {}", late[0]);
         }
+    }
+
+    /// Asserts the ceiling alone, for a miss that is too rare to be counted on.
+    pub(super) fn assert_kept(self, scenario: &Scenario) {
+        self.hold(
+            misses(scenario, &Options::default(), 1..self.seeds + 1).iter().map(worst_figure).collect(),
+        );
     }
 
     fn hold(self, mut misses: Vec<u32>) {
@@ -35,6 +40,13 @@ impl Ceiling {
         println!("these are the misses, in milliseconds: {misses:?}");
         assert!(misses.len() <= self.late && is_within, "a known miss has grown");
     }
+}
+
+fn misses(scenario: &Scenario, options: &Options, seeds: std::ops::Range<u64>) -> Vec<Report> {
+    let report = |seed| simulate(&Scenario { seed, ..scenario.clone() }, options).report;
+    let mut late = Vec::from_par_iter(seeds.into_par_iter().map(report));
+    late.retain(|report| is_late(report, &["over the limit"]));
+    late
 }
 
 /// The largest of a report's figures that are over their limits.

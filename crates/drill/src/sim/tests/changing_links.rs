@@ -22,23 +22,38 @@ fn links_that_turn_long_cost_no_node_its_rate_or_its_lane() {
     assert!(rates.is_sorted(), "{rates:?}");
 }
 
-/// A spell of under 4 s left the rates that it had cut. One seed of 511 still misses, by a tenth of a second.
+/// A spell of under 4 s left the rates that it had cut. Since then, one seed of 511 has missed at most.
 #[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_a_bare_quorum_resumes_in_time_after_a_short_spell_of_slow_links() {
-    let ceiling = Ceiling { seeds: 511, late: 1, ms: 5200 / 2 };
-    ceiling.assert_timely(&shipped("thaw"), &Options::default(), 511);
+fn a_bare_quorum_resumes_in_time_after_a_short_spell_of_slow_links() {
+    Ceiling { seeds: 511, late: 1, ms: 5200 / 2 }.assert_kept(&shipped("thaw"));
 }
 
-/// Its fetch had no parity, so each loss cost a round trip, and one seed in seven missed. Now one in 255 does.
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
-fn known_issue_a_node_whose_path_turns_long_serves_readings_in_time() {
-    let ceiling = Ceiling { seeds: 31, late: 1, ms: 3800 };
-    let rest = "
-        load = { sensors = 200 }
-        network = { loss = 0.2, delay_ms = [1, 2] }
-        event = [{ at = 0, do = 'weather', nodes = 'reach:0-0.28', delay_ms = [300, 300] }]
-        expect = { seen_p99_ms = 3000 }";
-    ceiling.assert_timely(&scenario(7, 10, rest), &Options::default(), 254);
+fn known_issue_a_bare_quorum_resumes_in_time_after_a_short_spell_on_long_paths() {
+    let mut thaw = shipped("thaw");
+    thaw.network.delay_ms = [120.0; 2];
+    Ceiling { seeds: 15, late: 5, ms: 6500 }.assert_timely(&thaw, &Options::default(), 127);
+}
+
+fn with_long_path(delay_ms: u32) -> Scenario {
+    let rest = format!(
+        "load = {{ sensors = 200 }}
+        network = {{ loss = 0.2, delay_ms = [1, 2] }}
+        event = [{{ at = 0, do = 'weather', nodes = 'reach:0-0.28', delay_ms = [{delay_ms}, {delay_ms}] }}]
+        expect = {{ seen_p99_ms = 3000 }}"
+    );
+    scenario(7, 10, &rest)
+}
+
+/// Its fetch had no parity, so each loss cost a round trip, and one seed in seven missed. Now one in 255 does at most.
+#[test]
+fn a_node_whose_path_turns_long_serves_readings_in_time() {
+    Ceiling { seeds: 31, late: 1, ms: 3800 }.assert_kept(&with_long_path(300));
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_node_whose_path_turns_very_long_serves_readings_in_time() {
+    Ceiling { seeds: 31, late: 10, ms: 5500 }.assert_timely(&with_long_path(400), &Options::default(), 127);
 }

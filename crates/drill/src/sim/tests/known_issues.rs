@@ -172,10 +172,16 @@ fn known_issue_a_liar_that_shows_its_ticket_to_one_node_delays_no_reading() {
 }
 
 #[test]
+fn an_ambush_on_short_paths_seldom_delays_a_reading() {
+    Ceiling { seeds: 3, late: 1, ms: 3300 }.assert_kept(&shipped("known-issues/small-ambush"));
+}
+
+/// These delays give the small valley the lag of one of 1,000 nodes.
+#[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_an_ambush_delays_no_reading() {
-    let ceiling = Ceiling { seeds: 2, late: 2, ms: 3300 };
-    assert_timely("small-ambush", OFTEN, ceiling);
+    let ceiling = Ceiling { seeds: 3, late: 3, ms: 5500 };
+    assert_timely_if("known-issues/small-ambush", ceiling, |it| it.network.delay_ms = [15.0, 50.0]);
 }
 
 #[test]
