@@ -79,3 +79,22 @@ So a full backhaul makes every node late, and late nodes keep it full. The cure 
 ## The question again
 
 Do the cures above bring `ten-sites` and `backhauls` within their aims on 1,000 real nodes? And since the same machines can say so, have fewer ways and a leaner wire moved the cliff of `moving-flood` at a fifth of a core, beside `8bd0aed1`?
+
+**No.** These are single runs of `933b90de` on 40 machines, with about 35 s to settle. Every reading was saved, and no log forked.
+
+| Scenario | Saved, p99 | Seen, p99 | The busiest backhaul, Mbit/s | Datagrams that a router of the drill dropped |
+|---|--:|--:|--:|--:|
+| `ten-sites` | 4.6 s | 19.6 s | 59 | 136,000 |
+| `backhauls` | 16.9 s | 16.8 s | 27 | 72,000 |
+
+Both are worse than before the cures, where the simulator says that they are better. Neither run can tell the product's share from the drill's: in each, one router dropped far more than in any earlier run, on machines that were up to 88% busy.
+A router is one thread beside 25 nodes and their gauges. The next run should give the routers machines of their own. It should also take turns with the earlier program, since these were other machines.
+
+`moving-flood` ran once with each program on the same 24 machines, at 0.19 of a core a node and with no sites.
+
+| | p50 | p99 | kB/s | Datagrams a second | CPU, ms/s |
+|---|--:|--:|--:|--:|--:|
+| `8bd0aed1` | 3.5 s | 10.0 s | 861 | 1,028 | 111 |
+| `933b90de` | 4.5 s | **15.0 s** | 786 | 938 | 113 |
+
+**The cliff stands, and may have grown.** One pair cannot say, since earlier runs of one program gave 6.3 to 12 s. Fewer bytes and datagrams bought no processor time here. That is not traced.
