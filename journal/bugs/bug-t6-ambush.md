@@ -4,7 +4,7 @@ Status: partly fixed.
 
 ## How it showed
 
-On 1,000 real nodes, `ambush` took 2.8 to 6.8 s at p99, and `lurking-authors` 3.6 s in one run of four. On 22 simulated nodes `ambush` missed in 11 seeds of 20 at `01c2cc0`, and misses in 2 of 3 now, at up to 4.7 s.
+On 1,000 real nodes, `ambush` took 2.8 to 6.8 s at p99, and `lurking-authors` 3.6 s in one run of four. On 22 simulated nodes `ambush` missed in 11 seeds of 20 at `01c2cc0`, and in 2 of 3 at `8bd0aed1`, at up to 4.7 s. At `23824189` none of 31 missed, but longer paths still do.
 Single readings wait 14 s. On 13 nodes with cellular delays, `lurk` misses in 3 seeds of 6, at up to 3.9 s.
 
 ## The cause

@@ -1,7 +1,7 @@
 //! Open misses of the promises about time. Each test asserts the promise, and is expected to fail under its [`Ceiling`].
 //! The README's known issues lead to their causes.
 //!
-//! Any change of timing deals the seeds anew. So each test has enough seeds that one is all but sure to miss, and stops
+//! Any change of timing deals the seeds anew. So most tests have enough seeds that one is all but sure to miss, and stops
 //! at the first batch in which one does. Where a file seldom misses, its test makes it harsher, within the promise's terms.
 
 use std::ops::Range;
@@ -173,10 +173,10 @@ fn known_issue_a_liar_that_shows_its_ticket_to_one_node_delays_no_reading() {
 
 #[test]
 fn an_ambush_on_short_paths_seldom_delays_a_reading() {
-    Ceiling { seeds: 3, late: 1, ms: 3300 }.assert_kept(&shipped("known-issues/small-ambush"));
+    Ceiling { seeds: OFTEN, late: 1, ms: 3300 }.assert_kept(&shipped("known-issues/small-ambush"));
 }
 
-/// These delays give the small valley the lag of one of 1,000 nodes.
+/// Longer paths stand in for the lag of a large valley.
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_an_ambush_delays_no_reading() {
@@ -236,6 +236,11 @@ fn known_issue_strikes_on_the_authors_delay_no_reading_on_thin_links() {
 fn known_issue_starving_delays_no_reading_on_thin_links() {
     let ceiling = Ceiling { seeds: 3, late: 3, ms: 6600 };
     assert_timely("thin-starve", OFTEN, ceiling);
+}
+
+#[test]
+fn starving_and_late_relays_delay_no_reading_of_a_light_load_on_thin_links() {
+    assert_timely_with(&shipped("known-issues/tardy-starve"), &Options::default(), SOMETIMES);
 }
 
 #[test]
