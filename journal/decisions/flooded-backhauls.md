@@ -64,3 +64,5 @@ The changes of the wire and of the throttle dealt all seeds anew, and two fault 
 | `far-ouster` | Its 127 seeds passed, and one of 250 missed in a shorter run | Seed 37 takes 4.5 s, and two of 250 miss in that run | One miss in 127 seeds, of up to 4.6 s |
 
 A second reader (a model) found that both ask less than they did, and that neither test was wrong, so the rule for fault tests is not kept here. Both should become passing tests again once the elections are mended.
+
+A later deal showed one more thing. In seed 3 of the flood beside power cuts, every reading was saved, but a restarted node had only 71 of 233 entries when the run ended. It has an expected failure of its own, and is not traced. History from afar now yields to a queue, which a flood keeps full, so that is the first suspect.

@@ -48,6 +48,8 @@ In `0e56125a`, a gauge may hand in 48 readings beyond the last that is proved. I
 **The change was taken back,** because a fault test showed its price. With five readings a second over 300 ms and 20% loss each way, the p99 of ten seeds was 5.4 to 9.2 s before it, with a median of 6.1, and 6.9 to 8.9 s with it, with a median of 7.5.
 Each further datagram costs such a link a round trip before the receipt is asked for, by our reading. Slow and lossy radios are commoner than gauges that report 15 times a second. Going on only where the round trip is short was not tried.
 
+That test ran one seed, which still took 9.2 s without the change. Of 40 seeds, 4 took over 7 s at `ead3df92` and 6 do now, with medians of 5.5 and 6.0 s. The test now runs those 40, and allows 8. The change above, with 13 of 24, would fail it.
+
 ## A month as a table
 
 `history --step` read a month of one-minute readings from 50 gauges, without AVX-512, on twelve idle cores.

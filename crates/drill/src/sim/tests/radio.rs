@@ -1,5 +1,7 @@
 //! The firmware's gauges behind `[load.link]`.
 
+use rayon::prelude::*;
+
 use super::{scenario, simulate};
 use crate::report::Report;
 use crate::scenario::Scenario;
@@ -78,9 +80,13 @@ fn readings_are_saved_within_3_s_over_a_slow_and_lossy_link() {
 #[should_panic(expected = "a slow link breaks the promise")]
 fn known_issue_five_readings_a_second_are_saved_within_3_s_over_a_slow_and_lossy_link() {
     let load = "sensors = 10, period_ms = 200, link = { delay_ms = [250, 350], loss = 0.2 }";
-    let report = passed(&scenario(4, 10, &format!("load = {{ {load} }}")), &Options::default());
-    assert!(report.saved_ms.p99 <= 7000, "a known miss has grown: {report}");
-    assert!(report.saved_ms.p99 <= 3000, "a slow link breaks the promise: {report}");
+    let slow = scenario(4, 10, &format!("load = {{ {load} }}"));
+    let p99_ms = |seed| passed(&Scenario { seed, ..slow.clone() }, &Options::default()).saved_ms.p99;
+    let mut all = Vec::from_par_iter((1..=40).into_par_iter().map(p99_ms));
+    all.sort_unstable();
+    // About one seed in eight takes over 7 s.
+    assert!(all[31] <= 7000 && all[39] <= 11_000, "a known miss has grown: {all:?}");
+    assert!(all[39] <= 3000, "a slow link breaks the promise: {all:?}");
 }
 
 #[test]

@@ -84,14 +84,30 @@ fn known_issue_liars_who_flood_the_backhauls_stall_no_reading_for_long() {
     );
 }
 
+fn flood_beside_power_cuts(seed: Option<u64>) -> crate::report::Report {
+    let trial = Trial::draw(249, Valleys { sparse: true, ..Valleys::default() });
+    let seed = seed.unwrap_or(trial.scenario.seed);
+    simulate(&Scenario { named_share: None, seed, ..trial.scenario }, &trial.options).report
+}
+
 /// The same beside power cuts, where nothing is saved for up to 64 s. About half of all seeds miss.
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_flood_between_named_sites_does_not_stop_a_restarted_quorum() {
-    let trial = Trial::draw(249, Valleys { sparse: true, ..Valleys::default() });
-    let mut late = Vec::from_par_iter([trial.scenario.seed, 1, 2, 3, 4, 5, 6].into_par_iter().map(|seed| {
-        simulate(&Scenario { named_share: None, seed, ..trial.scenario.clone() }, &trial.options).report
-    }));
+    let seeds = [None, Some(1), Some(2), Some(4), Some(5), Some(6)];
+    let mut late = Vec::from_par_iter(seeds.into_par_iter().map(flood_beside_power_cuts));
     late.retain(|report| super::known_issues::is_late(report, &["a connected quorum left"]));
     assert!(late.is_empty(), "a promise of time is missed: {}", late[0]);
+}
+
+/// In this seed the flood outlasts the run, and one node has then not caught up.
+#[test]
+#[should_panic(expected = "a node is left behind")]
+fn known_issue_a_flood_between_named_sites_leaves_no_node_behind() {
+    let report = flood_beside_power_cuts(Some(3));
+    let is_behind =
+        |what: &String| what.contains("does not serve its whole log") || what.contains("ends with");
+    let is_known = |what: &String| is_behind(what) || what.contains("a connected quorum left");
+    assert!(report.violations.iter().all(is_known), "this is no known issue: {report}");
+    assert!(!report.violations.iter().any(is_behind), "a node is left behind: {report}");
 }
