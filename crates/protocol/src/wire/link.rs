@@ -1,6 +1,6 @@
 //! Who sent a datagram: `version and sender (u16: 4 and 12 bits) | tag (16 bytes) | encrypted payload`.
 //!
-//! Each pair of nodes derives the [keys](super::cipher) for each direction from the roster, so there is no handshake, and a
+//! Each pair of nodes derives the keys of `cipher` for each direction from the roster, so there is no handshake, and a
 //! datagram cannot be reflected, passed to a third node or carried into another network. It can be replayed: payloads must
 //! bear that.
 //!
