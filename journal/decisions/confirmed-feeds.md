@@ -53,3 +53,10 @@ No row was lost of 2,400, through ten stops and kills of three followers, two ki
 
 A light follower's reading of the past and a document's receipts were the last reads that any valid seal could pass. Each update of the past now needs a consistency proof into the held head. A document's seals need one too, which costs a round trip unless they are of that very head.
 We did not make a document wait for that proof for good. In an outage the nodes that are left may have the flood and lack the follower's head, and a warning matters more than its receipts. So it goes out after 3 s at most.
+
+## Finer points
+
+- If an export's file is deleted, the follower says so, and its next start writes the lost entries again. If the follower may not read its file, a power cut can leave one broken line, and that entry comes again.
+- A folder of alerts that is moved or deleted is made again. If its disk or its parent is away, documents wait until that is back. A waiting document keeps the wording of the rules that raised it.
+- A broker may drop messages for a subscriber that is behind. So a document that went out amid a backlog is published again about 10 s after the backlog, and after 1, 4 and 16 minutes while that lasts, unless a newer document has replaced it.
+- Forwarders of CAP may drop a `resource`, which is why the first receipt is a parameter too.

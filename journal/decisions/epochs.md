@@ -97,3 +97,8 @@ With 4,000 sensors, a test build of the first version saturated the four cores. 
 - After an edge, a node with a wiped disk copies the log as a learner, which is slower than a machine's own fetch. Simulated, for 145,000 entries: 4.7 s against 3.0 s at 50 Mbit/s,
   and 30 s against 16 s at 10 Mbit/s.
 - A client downloads each change's whole text, which is slow on a thin link after a large enrolment.
+
+## Finer points
+
+`apply` keeps the authority's order back unless the valley can log it at once, so that the exit code 1 can mean that nothing was set in motion. An order that was handed in just as the valley stalled can come into force however late, since log time stands still meanwhile.
+When nearly all nodes leave at once, `apply` releases them only after 21 s, since a client can learn of the change only from a node that it knows. A node of a release before `8bd0aed1` cannot try its links to the next roster, and so never counts as ready.

@@ -30,3 +30,10 @@ For 15 minutes that would be 80 readings an hour, which a logger that speeds up 
 A first list of the newest readings stalls if some gauges' clocks are an hour slow, since any reading of the last hour may then be their newest. We guessed that the time went into the other gauges' records, and made the search pass over those.
 With 4,000 gauges, one in fifty of them slow, and 2.1 million entries, it still took 18.5 s on three shared cores, against about 20 s. The slow gauges have entries in every piece, so every piece is read all the same.
 The node now keeps what it has found, so it pays that once after its start, and no longer after each five idle minutes.
+
+## Finer points
+
+A reading that is dated over two minutes ahead counts as measured when it was logged, and hides no later reading with a value that is as high.
+A node finds each gauge's newest values when somebody first asks, and follows the log from then on. So a level that lies behind very many other readings of its gauge appears only once the node has read back that far.
+While no archive answers, a gauge is `silent` if the archives may hold a much newer reading. While nothing is saved, the page blames only the gauges that were overdue before.
+Of a gauge that has been silent for longer than the node's own log goes back, the page's rules get only the last reading from the archives.

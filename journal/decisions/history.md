@@ -61,3 +61,8 @@ Under 64 readers, saving took 29, 31 and 40 ms at p99 with the short burst, and 
 
 Fetching ahead (`71ba70a3`) was expected to hide the node's half of the time. It did not move the median, so it was dropped. We did not trace why.
 Python's guard around decoding then became a class in place of a generator. Checking 27,000 entries fell from 0.85 to 0.68 s of CPU, in three alternating runs with no node. The whole question was not timed again.
+
+## Finer points
+
+Each node indexes the readings that were dated over 26 hours ahead, in the background. It reads archived history for that only during the minute after a question that needs it.
+A search reads the places that f + 1 nodes name, or 22 nodes if that is fewer, almost all drawn at random. An evidence file holds those readings too, but only nodes vouch that there are no more, so the file cannot prove it.

@@ -120,3 +120,12 @@ The old engine was given no imports. The first search had no `clear` in a flood.
 ## Size
 
 The crate's source went from 3,106 lines to 2,542: about 1,450 went and 890 came. The follower and `verify` lost 57 more, with the earlier versions of the rules. We had guessed that 1,300 would go. Bounded memory, the second test and the defences above are the difference. The second look added 73.
+
+## Finer points
+
+- In the test by the log's order, a doubtful step between dates counts as the log time that it took.
+- An unbroken run of copies up to the newest reading stops counting against `clear` once the next rows show that none is missing, both by their dates and by log time.
+- After an outage of under a minute, a rule on silence gives a gauge its time again, up to a minute. A valley that rests looks like an outage, so a follower with such a rule proves a view every second or two, whatever its `--stale-after`.
+- A document's expiry counts from its reading's log time if that is later than its date by over a tenth of `expires_after`.
+- If an edited rule's reading of the log outlasts the wait, a sum or a rise can alert at a later reading. Unless the flood is over by then, the alert that other followers have comes too, and one all-clear ends both.
+- If an edit of `valid` rules out a value that made a gauge high, the rule reads the log again from there. The gauge stays high if the nodes cannot give that part before the window has filled anew.
