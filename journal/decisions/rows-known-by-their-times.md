@@ -103,3 +103,10 @@ The check also restored the pinned hash of the spool's format, which still holds
 - A correction that is taken back gives the same rows as an old download. To log it would have every new reading of a file with both values log them again.
 - With no room on the disk, a port's rows have only memory, and a reboot takes them. To send them unstored could sign one number twice.
 - An old copy of a spool that starts in an outage still signs a counter's stale step if that lies behind more rows than the copy has missed, since its number is then free.
+
+## Finer points
+
+- The gauge goes on behind the bytes that it has read while those stay the same, and otherwise reads the file again. In a followed file of over 1 MB, new rows go first if the header and the last rows before them are unchanged. Rotated files are read in the order of their first rows' times.
+- A message without a time counts as live if its session is new, or if MQTT 5 labels it with the present connection's subscription. Where neither holds, the gauge empties the session and begins a new one, behind a gap.
+- Among the lines of `skip_lines`, an undated row is set aside if an earlier input had text there.
+- A gauge locks its named pipe or port, since a second reader would take rows away.
