@@ -118,3 +118,10 @@ The second review found faults that the first had missed, so we assumed there we
 One signature covers all of a round's lanes when they agree. Timers follow the measured round trip, in place of a setting
 for the network. Each shard takes its own route, in place of one tree for a vertex. The other entries in this folder
 give the reasons and the measurements.
+
+## Among the published protocols
+
+- **Narwhal and Bullshark** also order a certified DAG through anchors. Here only a few authors write in a round, and only a slot in doubt needs an anchor.
+- **Mysticeti** has the same ordering rule. Its votes are edges, which needs a vertex from every node in every round. Here they are signatures that add up.
+- **Algorand** also elects by a verifiable random function. Here that elects an author for a term, and never a committee.
+- **Simplex** also lets a slot be both certified and given up. Here the timeout vote binds nobody, so one slow node cannot sink a slot.

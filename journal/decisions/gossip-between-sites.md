@@ -142,3 +142,15 @@ On backhauls of 50 Mbit/s it was 0.9 to 1.2 s. We blamed the dead relays, and sp
 They fetched the log from random peers, filled the backhauls, and held up the last readings, for 11.7 s after a run of 40 s. Taking the cap away showed it. The chain's row above has that in it too, on both sides.
 
 A roster with no sites behaves as before, bit for bit: 40 seeds of the swarm and one large seed gave the same output. About 530 lines of source and unit tests came, and 110 went.
+
+## The odds of one attempt
+
+Sites trade some of [the samples' odds](../../docs/protocol.md#the-odds-of-sampling) for bytes. These are calculated for 20% independent loss, in large sites of which a third lie:
+
+| In one attempt | Odds |
+|---|--:|
+| A vote reaches no correct aggregator | 1.7e-2 |
+| A site's sum misses a given root aggregator | 4.7e-2 |
+| No root aggregator is correct | 3.7e-2 |
+| A site gets a certificate neither from one maker nor from the sites on either side | 3.7e-2 |
+| A shard does not reach a given node, which parity and repair make up for | 0.77 |
