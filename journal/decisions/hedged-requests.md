@@ -183,3 +183,18 @@ Traces of the slowest readings gave four of the rules.
   While the log takes a second, the head start is 0.7 s and not 0.3.
 - Every gauge sends its first two readings three times. In a valley whose gauges all start at once, on full machines, that is load at a bad moment.
 - No act of the drills refuses readings. Only the client's scripted tests cover a node that does.
+
+## The rules in full
+
+[The manual](../../docs/retries.md#what-a-gauge-does) gives what a new client needs. Both of our clients go by these exact rules.
+
+- **When a receipt is late.** The timeout lies between 0.4 s plus two of the roster's paces and 1.8 s. After a copy it is 2.5 times the lowest lag. Otherwise each receipt takes 1/64 off it, and cuts it to three times the wait.
+  Until you trust your node, give it only a *head start* of 3/8 of the timeout.
+- **How many helpers.** Ask one if you trust your node, and else two. After 0.8 s ask two more, and again after each 0.4 s or quarter of the reading's age, whichever is longer.
+  With f = 1, ask one at a time. While the reading is under 2 s old, stop once more than f nodes have it.
+- **The budget.** You have 2f + 1 copies, and 7 at most. A copy counts unless its helper takes it and names no share. A reading's first two may overdraw the budget by two.
+  Beyond that, wait 24 s divided by the budget for each. After such a wait, earlier readings' copies no longer count.
+- **Refilling it.** The budget is whole again if the receipt came within the least timeout, or a helper votes against your node. Otherwise copies come back at that same slow rate, while none is sent. So only a slow log uses it up.
+- **Votes on your node.** A helper's is +1 if the wait was under the head start plus its lag, of which 1.8 s count at most, and −2 if it was over twice its lag. The lag of a helper that holds the copy is void after half its own length. A timely receipt that needed no helper is +2.
+  If a helper is first with the receipt, votes in favour are void and −1 is added, unless they favour a node that you do not trust yet.
+- **Trust.** At +3 you trust the node, until the votes go against it and the count starts again from them. At −3, or if it falls silent, move to the helper whose lag best foretold the receipt.
