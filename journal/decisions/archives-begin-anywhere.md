@@ -70,3 +70,18 @@ Two runs of 200 s put four real nodes under load, with a day passing at each ste
 A reading of our own draft found two more faults. A node behind its peers' checked floor went straight to the next floor of any peer that answered, without the two minutes' wait. And with one disk left beside a dead machine, it would have crept through all history in skips of 10 s, since each skip began the wait anew. `Peers::need` now decides both, and has its own test.
 
 We expected no net change in size. With unit tests, 1,271 lines of source came and 554 went. The search for an agreed snapshot, `past_damage`, `must_make_do`, `lost_archives` and the route `end` are gone. Setting aside, later starts and the first roster's checksum are new.
+
+## What an empty node skips
+
+It asks its peers over HTTP what they hold, and takes nothing on an archive's word.
+
+| If | The node |
+|---|---|
+| f + 1 peers hold all that it skips | votes after 10 s of checking the archives, and checks the rest meanwhile, which can take hours |
+| fewer do, as when it is among the last to be emptied | skips only what the archives have served it, and fetches the rest. It goes on checking until that rest fits in half its free room |
+| too few archives hold what it would skip | fetches that from its peers. If those have dropped it, one archive is enough for the nearest snapshot |
+| that snapshot lies past entries which at most f peers hold, and another archive is away | waits for that archive while a quorum serves, and otherwise for two minutes. If it is gone, have the authority name another in its place |
+| it has an old log | keeps that in a folder `aside-FROM-TO` of its data folder, until enough archives have served those entries. `audit` reads that folder too |
+
+A node cannot tell a peer that is down from one that is gone, which is why it passes over a stretch that no peer has given it for two minutes.
+Before a drop among more than 32 nodes, each stretch is fetched by about 32, which keep it if it fails.

@@ -40,6 +40,8 @@ We had said that only the nodes can tell the two tries apart, and let `verify` p
 So a receipt counts offline if, under the same seal and at no earlier index, a mark names the verifier's roster or a forerunner, within that one's epoch. What `receipt` prints has such a mark.
 Any other receipt from after a restore is now `UNVERIFIED` unless a quorum answers, and Python raises `Unverified`, as for the seals of replaced nodes. The price is that a restored valley's bare receipts and most of its alerts need the nodes for good. Valleys that were never restored pay nothing.
 
+Early releases dated no restore. `verify` treats such a valley like any restored one, but Python does not. Two such tries with the very same change have one roster, so only the running nodes can tell them apart.
+
 ## The first answer
 
 Retired keys can sign anything, so only addresses bear witness. A client went by the first of three answers, and now waits for a quorum of up to 16 nodes. A node that shows the epoch's closing has the client wait up to a minute for the change. Our first form then went on under the closed roster, and believed the forger. It now fails.
