@@ -45,3 +45,21 @@ The protocol's safety arguments were kept nearly word for word, for the same rea
 - The first draft cut too much. A second pass put back a dozen facts that a reader does act on, such as that a first start reads no rotated file.
 - The old pages were long, and still incomplete. Their installation never made an authority, so it gave a roster that could not change. A model that was new to the project also found no way to get readings into a database, or to make an entry for CoAP.
   The check of the promises found two missing steps: to start the archives again after a restore, and to move only some nodes to `https://` at a time.
+
+## The reference pages, a second time
+
+At `fa25e972` the fifteen pages of reference and design had grown to 28,775 words by `wc -w`, and their budget was 22,000. They came to 21,886.
+
+We looked for sentences that stood twice, by comparing the words of every pair. That found about ten, worth under 200 words. What the pages repeated was not each other but the program: its help, its errors, its OpenAPI document and its modules' comments.
+
+| Pages | Before | After | What went |
+|---|--:|--:|---|
+| The protocol | 5,313 | 3,148 | The detail of elections, timers, sites and congestion, which the modules describe. The safety arguments stayed |
+| The formats | 6,654 | 6,193 | The requests that only nodes make of an archive, and a table of the vectors' files |
+| HTTP, CoAP, retries, firmware and freshness | 6,158 | 4,690 | The table of paths, what the C header says, and the exact scoring of nodes |
+| Storage, archives, restoring, the network and TLS | 7,318 | 5,445 | Tables of what a node does by itself, and failures whose errors name their cure |
+| Drills, testing and the glossary | 3,332 | 2,410 | Tables of options, acts and limits |
+
+About 950 of the 6,889 words moved to the journal's entries or to a doc comment, and are no saving. The price is that a scenario's rarer limits and a liar's acts must now be read in the source.
+
+Reading the pages against the program found two limits in `SECURITY.md` that protocol 1 no longer has. It also found that the API's page did not say that two headers come only after a change or a restore.
