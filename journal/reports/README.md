@@ -9,6 +9,7 @@ These are reviews, checks and figures. Each is true of the commits that it names
 | [edge-review](edge-review.md) | Can marks or a change of the roster be made to fork the log, lose a reading or mislead a client? |
 | [ten-jobs](ten-jobs.md) | Can a flood authority's jobs be done from the manual alone? Two models tried |
 | [a-nights-duty](a-nights-duty.md) | Can an officer do a night's duty under faults, and what breaks the lists, the subscription and the gauge's newest rules? |
+| [a-second-nights-duty](a-second-nights-duty.md) | With only the manual, can seven nodes and 200 gauges be set up in under 20 commands, and does a night under faults give right answers? |
 | [ending-the-guesses](ending-the-guesses.md) | What became of 73 known losses and wrong answers, and why did the source not shrink? |
 | [known-misses-at-1-0](known-misses-at-1-0.md) | Which small valleys still miss the 3 s, how often, and by how much? |
 | [full-machines](full-machines.md) | What does the overlay cost on real nodes, and what happens when the processors are full? |
