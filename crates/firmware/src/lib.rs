@@ -19,14 +19,16 @@ mod others;
 mod queue;
 mod receipt;
 mod retry;
+mod software;
 mod succession;
 
 use core::time::Duration;
 
 pub use self::entry::{ENTRY_BYTES_MAX, Entry, Measurement};
 pub use self::gauge::Gauge;
-pub use self::keys::{Edition, KeyStore, Keys, Seal, SoftwareKeys, Valley, VoteKey, expand_key, tag_for};
+pub use self::keys::{Edition, KeyStore, Keys, Seal, Valley, VoteKey, tag_for};
 pub use self::receipt::Verifier;
+pub use self::software::{SoftwareKeys, expand_key};
 
 /// The longest request.
 pub const REQUEST_BYTES_MAX: usize = 1152;

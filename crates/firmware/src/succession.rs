@@ -8,8 +8,8 @@ use bls12_381::{G2Affine, G2Projective};
 use sha2::{Digest, Sha256};
 
 use crate::chain::Hash;
-use crate::keys::is_signed;
 use crate::receipt::Mark;
+use crate::software::is_signed;
 use crate::{Edition, KeyStore, Keys, Verifier};
 
 const ROSTER_TAG: &[u8] = b"\x12tidewatch/2/roster";

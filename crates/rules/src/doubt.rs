@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use tidewatch_proof::{LogTime, SensorRecord};
 
-use crate::terms::Terms;
+use crate::rule::Terms;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Doubt {

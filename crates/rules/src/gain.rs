@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::order::Row;
-use crate::terms::Terms;
+use crate::rule::Terms;
 use crate::{LAG_MS, SLACK_MS};
 
 /// The most delays that are told apart.

@@ -7,15 +7,14 @@ use crate::doubt::Doubt;
 use crate::high::High;
 use crate::low::Low;
 use crate::order::{Order, Row};
-use crate::terms::Terms;
+use crate::rule::Terms;
+use crate::time::{date, millis};
 use crate::window::{Sample, Window};
 use crate::{Record, Rule, SLACK_MS, Vote};
 
 /// A rule remembers this many readings, in equal shares for its gauges, but within [`SHARE`] of each.
 const READINGS: usize = 1 << 18;
 const SHARE: (usize, usize) = (1 << 6, 1 << 13);
-/// Later dates are taken for this one, so that no sum of times overflows.
-const DATE_MAX: u64 = 1 << 58;
 
 pub(crate) enum Shown {
     High(Vote),
@@ -229,12 +228,4 @@ impl Company {
         let alone = self.0.extract_if(.., |(other, _)| kinds().any(|it| it == *other));
         alone.filter(|(_, is_usual)| *is_usual).count() > 0
     }
-}
-
-pub(crate) fn date(time_ms: u64) -> i64 {
-    time_ms.min(DATE_MAX) as i64
-}
-
-pub(crate) fn millis(time: LogTime) -> Option<i64> {
-    time.unix_ms().map(date)
 }

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::order::{Order, Row};
-use crate::terms::Terms;
+use crate::rule::Terms;
 use crate::window::{BUCKETS, Sample, Series};
 use crate::{SLACK_MS, Take, Vote, WRONG_MS_MAX};
 

@@ -1,16 +1,17 @@
 //! Alert rules, as a pure function of their own gauges' entries, indices and log times. No clock is read.
 //!
 //! A reading has two times: its *date*, which only its gauge vouches for, and its *log time*, which the nodes agree on.
-//! How often a gauge reports is stated, by the roster or the rule, and `terms` has what follows from that.
+//! How often a gauge reports is stated, by the roster or the rule, and `rule/terms` has what follows from that.
 //!
 //! `order` says whether a reading is in order, `high` whether it shows its gauge high, and `low` whether the gauge has
 //! come down. Any new reading can show the first, but only those in order the second. A rule on `silence` needs none of
 //! these. A [`Watch`] joins the gauges of one rule. Times are milliseconds since 1970.
 
+mod alert;
+mod cap_codes;
 pub mod dating;
 mod doubt;
 pub mod duration;
-mod enrolled;
 mod file;
 mod gain;
 mod gauge;
@@ -19,19 +20,23 @@ mod low;
 mod moment;
 mod order;
 mod quantity;
+mod record;
+mod rule;
 mod silence;
 mod suspended;
-mod terms;
-mod threshold;
+mod time;
 mod unsealed;
 mod watch;
 mod window;
 
-pub use self::file::{Certainty, Rule, Rules, RulesError, Severity, Status, Take, Urgency, is_not_xml};
+pub use self::alert::{Alert, Standing, Vote};
+pub use self::cap_codes::{Certainty, Severity, Status, Urgency};
+pub use self::file::{Rules, RulesError};
 pub use self::moment::Moment;
 pub use self::quantity::Millionths;
-pub use self::threshold::Limits;
-pub use self::watch::{Alert, Answer, EVIDENCE_MAX, Record, RuleState, Standing, Vote, Watch};
+pub use self::record::Record;
+pub use self::rule::{Limits, Rule, Take, is_not_xml};
+pub use self::watch::{Answer, EVIDENCE_MAX, RuleState, Watch};
 
 /// Documents name it. It steps whenever the same log would give other documents.
 pub const VERSION: u32 = 7;

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::gain::Gain;
 use crate::high::High;
 use crate::order::{Order, Row};
-use crate::terms::Terms;
+use crate::rule::Terms;
 use crate::window::{Sample, Series};
 use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, WRONG_MS_MAX};
 

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{LogTime, SensorId, Steps};
 
-use crate::enrolled::NEWEST;
-use crate::gauge::millis;
+use crate::rule::NEWEST;
+use crate::time::millis;
 use crate::{Moment, Rule};
 
 /// The longest that a gauge gets to find the valley again after a short outage.

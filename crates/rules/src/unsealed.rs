@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use tidewatch_proof::{LogTime, Payload, Reading, SensorId};
 
-use crate::enrolled::NEWEST;
-use crate::gauge::{Shown, millis};
+use crate::gauge::Shown;
+use crate::rule::NEWEST;
+use crate::time::millis;
 use crate::{Answer, Millionths, Record, RuleState, SLACK_MS, Take, Watch};
 
 impl Watch {

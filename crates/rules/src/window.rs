@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::terms::{PATIENCE_MS, Terms};
+use crate::rule::{PATIENCE_MS, Terms};
 use crate::{Millionths, Rule, SLACK_MS, Take, Vote};
 
 /// A window is cut into this many buckets, and so reaches back by up to a sixtieth more than its length.

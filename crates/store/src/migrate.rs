@@ -13,6 +13,14 @@ use crate::owner::Name;
 /// The oldest format that is read.
 pub(crate) const FORMAT_MIN: u16 = 1;
 
+/// A stored value that earlier formats had too.
+pub(crate) trait Migrate: BorshDeserialize {
+    /// Reads it as an earlier format had it.
+    fn migrate(_format: u16, old: &[u8]) -> Option<Self> {
+        borsh::from_slice(old).ok()
+    }
+}
+
 #[derive(BorshDeserialize)]
 struct OldCheckpoint {
     size: u64,
@@ -36,33 +44,36 @@ pub(crate) fn name(format: u16, header: &mut &[u8]) -> io::Result<Name> {
     u16::deserialize(header).map(|place| Name { key: None, first_place: Some(NodeId(place)) })
 }
 
-pub(crate) fn checkpoint(format: u16, bytes: &[u8]) -> Option<Checkpoint> {
-    if format == 3 {
-        return borsh::from_slice(&[bytes, &borsh::to_vec(&(Floor::default(), 0u64)).ok()?].concat()).ok();
+impl Migrate for Checkpoint {
+    fn migrate(format: u16, bytes: &[u8]) -> Option<Self> {
+        if format == 3 {
+            return borsh::from_slice(&[bytes, &borsh::to_vec(&(Floor::default(), 0u64)).ok()?].concat())
+                .ok();
+        }
+        let OldCheckpoint { size, peaks, seal, numbers, sealed_numbers, tail, frame_end, scrub_next } =
+            borsh::from_slice(bytes).ok()?;
+        let mut sealed = numbers.clone();
+        for (sensor, number) in sealed_numbers {
+            *sealed.get_mut(sensor as usize)? = number;
+        }
+        Some(Self {
+            // The index was laid out for the roster's sensors.
+            rows: numbers.len().div_ceil(64) as u32,
+            span_pieces: (numbers.len() as u64).div_ceil(128).next_power_of_two().max(4),
+            table_starts: Vec::new(),
+            size,
+            peaks,
+            seal,
+            first_mark: None,
+            state: state(&numbers),
+            sealed_state: Some(state(&sealed)),
+            tail,
+            frame_end,
+            scrub_next,
+            floor: Floor::default(),
+            swept: 0,
+        })
     }
-    let OldCheckpoint { size, peaks, seal, numbers, sealed_numbers, tail, frame_end, scrub_next } =
-        borsh::from_slice(bytes).ok()?;
-    let mut sealed = numbers.clone();
-    for (sensor, number) in sealed_numbers {
-        *sealed.get_mut(sensor as usize)? = number;
-    }
-    Some(Checkpoint {
-        // The index was laid out for the roster's sensors.
-        rows: numbers.len().div_ceil(64) as u32,
-        span_pieces: (numbers.len() as u64).div_ceil(128).next_power_of_two().max(4),
-        table_starts: Vec::new(),
-        size,
-        peaks,
-        seal,
-        first_mark: None,
-        state: state(&numbers),
-        sealed_state: Some(state(&sealed)),
-        tail,
-        frame_end,
-        scrub_next,
-        floor: Floor::default(),
-        swept: 0,
-    })
 }
 
 fn state(numbers: &[u64]) -> StoredState {

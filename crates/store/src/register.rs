@@ -13,7 +13,7 @@ use crate::checksum::{CHECKSUM_BYTES, Salt};
 use crate::error::OpenError;
 use crate::files::{File, Files};
 use crate::job::Operations;
-use crate::migrate::{self, FORMAT_MIN};
+use crate::migrate::{self, FORMAT_MIN, Migrate};
 use crate::owner::{Name, Owner};
 
 /// The version of all the store's file formats.
@@ -21,12 +21,7 @@ const FORMAT: u16 = 4;
 const LENGTH_BYTES: usize = 4;
 
 /// What a register can hold.
-pub(crate) trait Value: BorshSerialize + BorshDeserialize {
-    /// Reads it as an earlier format had it.
-    fn migrate(_format: u16, old: &[u8]) -> Option<Self> {
-        borsh::from_slice(old).ok()
-    }
-
+pub(crate) trait Value: BorshSerialize + Migrate {
     /// A copy of which this does not hold counts as damaged.
     fn is_sound(&self) -> bool {
         true
@@ -189,6 +184,7 @@ mod tests {
     use super::*;
     use crate::MemoryDisk;
 
+    impl Migrate for u8 {}
     impl Value for u8 {}
 
     /// A program that guessed at a newer journal could miss votes in it, and cast them again.

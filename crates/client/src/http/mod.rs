@@ -4,6 +4,7 @@ mod batch;
 mod pieces;
 mod pool;
 mod spacing;
+mod tracker;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -31,9 +32,8 @@ use tokio::time::timeout;
 use self::batch::Batches;
 use self::pieces::{Form, Pieces};
 use self::pool::Pool;
-pub(crate) use self::witness::Witness;
+use self::tracker::{Named, Tracker};
 use crate::api::{self, path};
-use crate::roster::{Named, Tracker};
 use crate::{Answers, Request, SealCache, Transport, Trouble};
 
 /// The longest that a read may take, and a stream may take to begin.

@@ -28,7 +28,7 @@ const KNOCK_PAUSE: Duration = Duration::from_millis(300);
 const KNOCKS_MAX: usize = 10;
 
 #[derive(Default)]
-pub(crate) struct Witness {
+pub(super) struct Witness {
     /// When nodes were last shown a seal, by their URLs.
     shown_at: Mutex<HashMap<String, Instant>>,
     /// The nodes that could not be reached, in the order of the knocks. Each has the round of the newest seal at that time.

@@ -5,7 +5,6 @@ mod around;
 mod canvass;
 mod courier;
 mod progress;
-mod tracker;
 
 use std::time::Duration;
 
@@ -18,7 +17,6 @@ use tokio::time::{sleep, timeout};
 pub use self::apply::{ApplyOptions, SignedChange, apply};
 pub use self::courier::bring_up_to_date;
 pub use self::progress::{ApplyError, Progress, Step};
-pub(crate) use self::tracker::{Named, Tracker};
 use crate::Http;
 
 /// The nodes that are asked for a transition at once. Each may send megabytes.
@@ -97,7 +95,7 @@ async fn next_noting(roster: &Roster, heard: Option<&watch::Sender<Heard>>) -> N
         {
             heard.send_modify(|heard| heard.is_closed |= closing.verify(roster).is_ok());
         }
-        timeout(TRANSITION_TIME_MAX, shown_by(http, node, roster, claim.epoch)).await.ok()?.map(Some)
+        timeout(TRANSITION_TIME_MAX, http.shown_by(node, roster, claim.epoch)).await.ok()?.map(Some)
     };
     let (mut answers, mut witnesses) = (stream::iter(nodes).map(ask).buffer_unordered(ASKED_AT_ONCE), 0);
     while witnesses < params.quorum()
@@ -109,25 +107,6 @@ async fn next_noting(roster: &Roster, heard: Option<&watch::Sender<Heard>>) -> N
         }
     }
     Next::Unknown { witnesses }
-}
-
-/// The first roster that [outranks](Roster::outranks) this one, among those that a node proves up to the epoch which it names.
-/// That is the next, unless a restore has undone some of this one's changes.
-async fn shown_by(http: &Http, node: NodeId, roster: &Roster, epoch: u32) -> Option<Roster> {
-    let follow = async |roster: Roster| {
-        let transition = http.transition(node, roster.params().epoch).await.ok()?;
-        tokio::task::spawn_blocking(move || roster.follow(&transition).ok()).await.ok()
-    };
-    if epoch > roster.params().epoch
-        && let Some(next) = follow(roster.clone()).await?
-    {
-        return Some(next);
-    }
-    let mut other = roster.first();
-    while other.params().epoch < epoch && !other.outranks(roster) {
-        other = follow(other).await??;
-    }
-    other.outranks(roster).then_some(other)
 }
 
 /// Walks to the newest roster that can be had. Also returns how many of its nodes know of no later one.

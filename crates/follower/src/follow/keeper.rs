@@ -13,7 +13,8 @@ use tidewatch_rules::Rule;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use super::bookmark::{self, Bookmark};
+use super::bookmark::Bookmark;
+use super::bookmark_file;
 use super::cache::Cache;
 use super::watches::Watches;
 use super::{FollowError, Notify};
@@ -116,7 +117,7 @@ impl Keeper {
                 Err(_) => {}
             }
             bookmark.unexported = next - failed_at.get().unwrap_or(&exported);
-            let kept = bookmark::write(&path, bookmark.to_bytes());
+            let kept = bookmark_file::write(&path, bookmark.to_bytes());
             // A cache that is ahead of its bookmark is of no use.
             match cache.filter(|_| kept.is_ok()).map(|it| it.write(&path.with_added_extension("cache"))) {
                 Some(Ok(length)) => cache_bytes.store(length, Relaxed),

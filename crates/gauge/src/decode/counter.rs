@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rust_decimal::Decimal;
 use tidewatch_proof::{Kind, Measurement};
 
-use super::declaration::ValueRule;
+use super::value::ValueRule;
 
 /// A row that is dated further ahead of the gauge's clock does not make the rows before it repeats.
 const AHEAD_MS_MAX: u64 = 24 * 3_600_000;

@@ -1,6 +1,6 @@
 //! A counter belongs to its gauge, whichever input brings its totals. So each input takes it over from the last.
 
-use super::json_rows::RowPath;
+use super::row_path::RowPath;
 use super::state::State;
 use super::{Decoder, digest};
 use crate::encode;

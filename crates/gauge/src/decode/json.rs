@@ -5,15 +5,17 @@ use std::collections::BTreeMap;
 
 use serde_json::Value;
 use serde_json::value::RawValue;
-use serde_json_path::{NormalizedPath, PathElement};
+use serde_json_path::PathElement;
 use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
-use super::declaration::{Declaration, Field, Format, Role, Selector};
+use super::declaration::{Declaration, Format};
+use super::field::{Field, Role, Selector};
 use super::json_around::Heads;
-use super::json_members::check_names;
-use super::json_rows::{Found, RowPath, items};
+use super::json_members::{check_names, is_read, items};
+use super::json_rows::Found;
 use super::row::{Cell, Dated, Origin};
+use super::row_path::RowPath;
 use super::unit::{Unit, stated_in};
 use super::unit_field::{self, Stated};
 use super::{BadInput, Pass, json_broken, json_head, json_words, marks, name, senml, sent_again};
@@ -161,22 +163,6 @@ fn mark_of_trial<'a>(declaration: &Declaration, row: &'a Value) -> Option<&'a st
         Value::Object(_) if is_read(declaration, &Value::Null, name) => mark_of_trial(declaration, value),
         _ => (marks::is_marking(name, value) && !is_read(declaration, &Value::Null, name)).then_some(&**name),
     })
-}
-
-/// Whether a member of this name is on the way to some field, or may be its unit.
-pub(super) fn is_read(declaration: &Declaration, row: &Value, name: &str) -> bool {
-    let leads_there = |field: &Field| match &field.from {
-        Selector::Place(_) => false,
-        Selector::Name(own) => own == name,
-        Selector::Path(text, path) => {
-            let is_on_way = |way: &NormalizedPath<'_>| way.iter().any(|step| step.as_name() == Some(name));
-            text.split(['.', '[', ']', '\'', '"']).any(|step| step == name)
-                || path.query_located(row).locations().any(is_on_way)
-        }
-    };
-    unit_field::says_unit(name)
-        || declaration.fields.iter().any(leads_there)
-        || declaration.fields.is_empty() && Role::named(name).is_ok()
 }
 
 /// An object whose names are `time` and the kinds'. Any other may be a unit, a series or the time, so it is passed

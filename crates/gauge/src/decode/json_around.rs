@@ -4,7 +4,9 @@ use std::rc::Rc;
 
 use serde_json::Value;
 
-use super::declaration::{Declaration, Role, Selector, Test};
+use super::declaration::{Declaration, Test};
+use super::field::{Role, Selector};
+use super::json_members::is_read;
 use super::name::{self, Name};
 
 #[derive(Debug, Clone, Default)]
@@ -32,7 +34,7 @@ impl Heads {
             };
             own.conditions.extend(value.map(|value| (field.role, value.clone())));
         }
-        let is_left = |name: &str| super::json::is_read(declaration, &Value::Null, name);
+        let is_left = |name: &str| is_read(declaration, &Value::Null, name);
         name::gather(
             declaration,
             object,

@@ -4,7 +4,7 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 use tidewatch_proof::Kind;
 
-use super::declaration::{Role, Selector};
+use super::field::{Role, Selector};
 use super::row::Cell;
 use super::unit::Unit;
 use super::{Pass, unit_field};

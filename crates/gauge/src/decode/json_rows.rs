@@ -3,54 +3,21 @@
 use std::borrow::Cow;
 use std::rc::Rc;
 
-use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, from_str};
-use serde_json_path::{JsonPath, LocatedNode, PathElement};
+use serde_json_path::{LocatedNode, PathElement};
 
-use super::declaration::{Declaration, Path, Role, Selector};
+use super::declaration::Declaration;
+use super::field::{Role, Selector};
 use super::json_around::Heads;
-use super::json_members::{check_names, members};
+use super::json_members::{check_names, items, members};
+use super::row_path::{RowPath, Step};
 use super::unit_field::{self, Stated};
 use super::{digest, marks};
 use crate::encode;
 
 /// A longer member beside the rows is data, and not a description of them.
 const DESCRIPTION_BYTES_MAX: usize = 1 << 16;
-
-/// A declaration's `rows`.
-#[derive(Debug, Clone, Deserialize)]
-#[serde(try_from = "String")]
-pub(super) enum RowPath {
-    /// As in `$.series[0].values[*]`.
-    Plain(Vec<Step>),
-    /// One with a filter, say. The library needs the tree for it.
-    Other(JsonPath),
-}
-
-#[derive(Debug, Clone)]
-pub(super) enum Step {
-    Name(String),
-    Place(usize),
-    All,
-}
-
-impl TryFrom<String> for RowPath {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        let Path(path) = text.clone().try_into()?;
-        let is_name =
-            |text: &str| !text.is_empty() && text.chars().all(|it| it.is_alphanumeric() || it == '_');
-        let step = |text: &str| match text {
-            "*" | "*]" => Some(Step::All),
-            name if is_name(name) => Some(Step::Name(name.into())),
-            other => other.strip_suffix(']')?.parse().ok().map(Step::Place),
-        };
-        let steps: Option<_> = text.split(['.', '[']).skip(1).map(step).collect();
-        Ok(steps.map_or(Self::Other(path), Self::Plain))
-    }
-}
 
 /// A row of a document.
 #[derive(Debug)]
@@ -81,11 +48,6 @@ impl<'a> Found<'a> {
 }
 
 impl RowPath {
-    /// Whether it has a filter, which chooses among lists or rows.
-    pub(super) fn chooses(&self) -> bool {
-        matches!(self, Self::Other(path) if path.to_string().contains('?'))
-    }
-
     /// `None` if the document lacks the place for rows. A list that is empty is no fault.
     pub(super) fn find<'a>(
         &self,
@@ -237,13 +199,10 @@ impl Step {
     }
 }
 
-/// `None` if it is no array.
-pub(super) fn items(value: &RawValue) -> Option<Vec<&RawValue>> {
-    from_str(value.get()).ok()
-}
-
 #[cfg(test)]
 mod tests {
+    use serde_json_path::JsonPath;
+
     use super::*;
 
     #[test]

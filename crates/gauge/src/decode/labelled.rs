@@ -2,7 +2,8 @@
 
 use tidewatch_proof::Kind;
 
-use super::declaration::{Declaration, Field, Role, Selector};
+use super::declaration::Declaration;
+use super::field::{Field, Role, Selector};
 use super::row::{Cell, Origin};
 use super::unit::Unit;
 use super::{BadInput, Pass, digest};

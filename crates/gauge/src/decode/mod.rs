@@ -3,9 +3,11 @@
 //! Each format only finds the cells of a record, and says which role each has. What a time or
 //! a value then means is the same in all of them, and is decided in `row`.
 
+mod columns;
 mod constants;
 mod counter;
 mod declaration;
+mod field;
 mod frame;
 mod handover;
 mod json;
@@ -18,12 +20,14 @@ mod json_words;
 mod labelled;
 mod marks;
 mod name;
+mod number;
 mod only;
 mod outcome;
 mod oversize;
 mod preamble;
 mod prose;
 mod row;
+mod row_path;
 mod sdi12;
 mod section;
 mod senml;
@@ -33,6 +37,7 @@ mod station;
 mod table;
 #[cfg(test)]
 mod tests;
+mod texts;
 mod time;
 mod totals;
 mod unit;
@@ -43,6 +48,7 @@ use encoding_rs::Encoding;
 use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
+pub use self::columns::Columns;
 use self::declaration::Format;
 pub(crate) use self::declaration::RainTerms;
 pub use self::declaration::{Changes, Dating, Declaration};
@@ -53,7 +59,6 @@ pub(crate) use self::oversize::Oversize;
 use self::section::Section;
 pub use self::state::STATE_BYTES_MAX;
 use self::state::State;
-pub use self::table::Columns;
 
 /// A line, a message or a whole document.
 #[derive(Debug, Clone, Copy)]

@@ -7,9 +7,9 @@ use std::rc::Rc;
 use serde_json::Value;
 
 use super::declaration::Declaration;
+use super::number::is_nan;
 use super::unit::Unit;
 use super::unit_field::MEMBERS_MAX;
-use super::value::is_nan;
 use super::{marks, prose, sent_again};
 
 /// The labels of the names that are in no field.

@@ -4,7 +4,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::redact::quoted;
 
-use super::declaration::{Declaration, Role, Test};
+use super::declaration::{Declaration, Test};
+use super::field::Role;
 use super::row::Cell;
 use super::{BadInput, Pass, SetAside, digest};
 

@@ -5,16 +5,17 @@ use std::borrow::Cow;
 use tidewatch_proof::redact::quoted;
 use tidewatch_proof::{Kind, Measurement, Reading};
 
-use super::declaration::{Format, NO_PERIOD, Role, Test};
+use super::declaration::{Format, NO_PERIOD, Test};
+use super::field::ONE_OF_A_KIND;
+use super::field::Role;
 use super::name::Name;
+use super::number::{is_nan, not_a_number, number, ungrouped, with_point};
 use super::sent_again::Sending;
 use super::time::offset_in;
 use super::totals::Total;
 use super::unit::Unit;
-use super::value::{failure_code, is_nan, not_a_number, number, ungrouped, with_point, with_unit};
+use super::value::{failure_code, with_unit};
 use super::{BadInput, Decoded, Missing, Pass, Row, Sample, SetAside, digest};
-
-pub(super) const ONE_OF_A_KIND: &str = "a row has one value of each kind: give a further instrument another kind, such as kind20, or another gauge";
 
 /// One field of a row.
 pub(super) struct Cell<'a> {

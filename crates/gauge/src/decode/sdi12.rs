@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Kind;
 
-use super::declaration::{Role, Selector};
+use super::field::{Role, Selector};
 use super::row::{Cell, Origin};
 use super::{BadInput, Missing, Pass, digest};
 
@@ -224,7 +224,7 @@ fn values(reply: &str, needs_checksum: bool) -> Result<Vec<&str>, &'static str> 
     while !rest.is_empty() {
         let (value, after) = rest.split_at(rest[1..].find(['+', '-']).map_or(rest.len(), |at| at + 1));
         // A spoilt sign would move every value behind it to another place.
-        if value.len() > VALUE_BYTES_MAX || super::value::number(value).is_none() {
+        if value.len() > VALUE_BYTES_MAX || super::number::number(value).is_none() {
             return Err(NO_REPLY);
         }
         values.push(value);

@@ -9,10 +9,10 @@ use serde_json::{Value, from_str, json};
 use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
-use super::declaration::{Role, Selector};
-use super::json_rows::items;
+use super::field::{Role, Selector};
+use super::json_members::items;
+use super::number::is_nan;
 use super::row::{Cell, Dated, Origin};
-use super::value::is_nan;
 use super::{BadInput, Missing, Pass, digest};
 
 /// Times below this count from now, and not from 1970.

@@ -10,7 +10,8 @@ use rust_decimal::prelude::ToPrimitive;
 use tidewatch_proof::{Kind, Measurement};
 
 use super::counter::{Counter, Doubt};
-use super::declaration::{Resets, STORM_MM};
+use super::declaration::STORM_MM;
+use super::value::Resets;
 use super::value::failure_code;
 use super::{BadInput, Missing, Pass, SetAside};
 

@@ -5,7 +5,7 @@ use serde::Deserialize;
 use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
-use super::value::number;
+use super::number::number;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Quantity {

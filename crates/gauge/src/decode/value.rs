@@ -1,57 +1,94 @@
-//! From a cell's text to a measurement: no-value codes, the decimal mark, the unit, scale and offset, and the range.
+//! What is declared of a value, and how that makes a measurement of it: the unit, scale and offset, and the range.
 
-use std::borrow::Cow;
-
+use jiff::civil::Time;
+use jiff::{Span, SpanRelativeTo};
 use rust_decimal::Decimal;
+use serde::Deserialize;
 use tidewatch_proof::redact::quoted;
 use tidewatch_proof::{Kind, Measurement};
+use toml::Value;
 
-use super::declaration::ValueRule;
+use super::field::Selector;
+use super::number::number;
+use super::texts::{Only, Texts};
 use super::unit::Unit;
 
 /// A converted value is rounded to millionths, which no instrument resolves.
 const PLACES_MAX: u32 = 6;
 
-/// Reads a decimal exactly.
-pub(super) fn number(text: &str) -> Option<Decimal> {
-    // The library would also take `1_000`.
-    text.parse::<f64>().ok()?;
-    if text.contains(['e', 'E']) { Decimal::from_scientific(text).ok() } else { text.parse().ok() }
+#[derive(Debug, Clone, Default, Deserialize)]
+#[serde(default, deny_unknown_fields, expecting = "a table, as in { from = \"Stage\", unit = \"ft\" }")]
+pub(super) struct ValueRule {
+    pub(super) from: Option<Selector>,
+    pub(super) topic: Option<String>,
+    pub(super) only: Only,
+    pub(super) unless: Only,
+    pub(super) unit: Option<Unit>,
+    pub(super) scale: Option<Number>,
+    pub(super) offset: Option<Number>,
+    pub(super) missing: Texts,
+    pub(super) genuine: Texts,
+    pub(super) range: Option<[f64; 2]>,
+    pub(super) counter: bool,
+    pub(super) wraps_at: Option<Number>,
+    pub(super) resets: Resets,
+    pub(super) period: Option<Period>,
 }
 
-/// What loggers write for an instrument that did not answer.
-pub(super) fn is_nan(text: &str) -> bool {
-    let word = text.trim_start_matches(['-', '+']);
-    let word = word.strip_suffix(')').and_then(|it| it.split_once('(')).map_or(word, |(name, _)| name);
-    ["nan", "1.#ind", "1.#qnan", "1.#snan"]
-        .iter()
-        .any(|it| it.eq_ignore_ascii_case(word.trim_end_matches('0')))
+/// When a counter goes back to zero.
+#[derive(Debug, Clone, Default, Deserialize)]
+#[serde(try_from = "Texts")]
+pub(super) enum Resets {
+    #[default]
+    Never,
+    /// It may be at any whole hour, since that is midnight somewhere.
+    Unstated,
+    AtRestart,
+    Daily(Vec<Time>),
 }
 
-/// Swaps commas and points if the decimal mark is a comma. The `1.234` of such a file is then no number, as it must
-/// not be: its point may group thousands.
-pub(super) fn with_point(text: &str, has_decimal_comma: bool) -> Cow<'_, str> {
-    if !has_decimal_comma && text.is_ascii() {
-        return text.into();
+impl TryFrom<Texts> for Resets {
+    type Error = &'static str;
+
+    fn try_from(Texts(texts): Texts) -> Result<Self, Self::Error> {
+        match &*texts.join(" ") {
+            "false" | "" => Ok(Self::Never),
+            "true" => Ok(Self::Unstated),
+            "restart" => Ok(Self::AtRestart),
+            _ => (texts.iter().map(|text| Time::strptime("%H:%M", text)).collect::<Result<_, _>>())
+                .map(Self::Daily)
+                .or(Err("say when the total is reset: at a time of day, as in \"09:00\", or at \"restart\"")),
+        }
     }
-    let plain = |letter| match letter {
-        ',' if has_decimal_comma => '.',
-        '.' if has_decimal_comma => ',',
-        '\u{2212}' => '-',
-        other => other,
-    };
-    text.chars().map(plain).collect()
 }
 
-/// Takes `sign` out of the whole part, if it stands between groups of three digits.
-pub(super) fn ungrouped(text: &str, sign: char) -> Cow<'_, str> {
-    let is_sign = |letter: char| letter == sign || sign == ' ' && letter.is_whitespace();
-    let end = text.find(|letter: char| !is_sign(letter) && ".,".contains(letter)).unwrap_or(text.len());
-    let mut groups = text[..end].trim_start_matches(['-', '+']).split(is_sign);
-    let is_grouped =
-        groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && !first.starts_with('0'))
-            && groups.all(|group| group.len() == 3);
-    if is_grouped { (text[..end].replace(is_sign, "") + &text[end..]).into() } else { text.into() }
+/// The time from one row of rain to the next, in milliseconds.
+#[derive(Debug, Clone, Copy, Deserialize)]
+#[serde(try_from = "Value")]
+pub(super) struct Period(pub(super) u64);
+
+impl TryFrom<Value> for Period {
+    type Error = &'static str;
+
+    fn try_from(value: Value) -> Result<Self, Self::Error> {
+        let span = value.as_str().and_then(|text| text.parse::<Span>().ok());
+        let time = span.and_then(|span| span.to_duration(SpanRelativeTo::days_are_24_hours()).ok());
+        let ms = time.and_then(|time| u64::try_from(time.as_millis()).ok()).filter(|&ms| ms > 0);
+        ms.map(Self).ok_or("write a period with its unit, as in \"30s\", \"15m\", \"1h\" or \"1d\"")
+    }
+}
+
+/// A number with the digits that it was written with: 0.2 is not the float that is nearest to it.
+#[derive(Debug, Clone, Copy, Deserialize)]
+#[serde(try_from = "Value")]
+pub(super) struct Number(pub(super) Decimal);
+
+impl TryFrom<Value> for Number {
+    type Error = &'static str;
+
+    fn try_from(value: Value) -> Result<Self, Self::Error> {
+        number(&value.to_string()).map(Self).ok_or("write a number without quotes, as in 0.2")
+    }
 }
 
 /// Parts a number from a unit of its kind, as in `1.25 m`.
@@ -59,17 +96,6 @@ pub(super) fn with_unit(text: &str, kind: Kind) -> Option<(&str, &str)> {
     let (digits, unit) = text.split_at(text.find(|letter: char| letter.is_alphabetic() || letter == '°')?);
     let is_one = !digits.is_empty() && Unit::named(unit).is_some_and(|unit| unit.measures(kind));
     is_one.then(|| (digits.trim_end(), unit))
-}
-
-pub(super) fn not_a_number(text: &str) -> String {
-    let has_marks = text.contains([',', '.']) && number(&text.replace([',', '.'], "")).is_some();
-    let has_word = number(text.trim_end_matches(char::is_alphabetic)).is_some() && number(text).is_none();
-    let fix = match (has_marks, has_word) {
-        (true, _) => ": declare its `decimal` mark, and any sign for `thousands`",
-        (_, true) => ": if a label's value may end in that word, list the word in `ignore`",
-        _ => "",
-    };
-    format!("{} is not a decimal number in range{fix}", quoted(text))
 }
 
 pub(super) fn failure_code(raw: Measurement) -> String {
@@ -80,6 +106,10 @@ pub(super) fn failure_code(raw: Measurement) -> String {
 }
 
 impl ValueRule {
+    pub(super) fn may_reset(&self) -> bool {
+        !matches!(self.resets, Resets::Never)
+    }
+
     /// Refuses a unit in the input that is not the declared one, or else the kind's own. An unknown text passes only
     /// if the input never `had_known` that unit in its place.
     pub(super) fn check_unit(&self, kind: Kind, stated: &str, had_known: bool) -> Result<(), String> {

@@ -1,66 +1,50 @@
 //! An earlier release's place in its input. That release looked at a read, stored its rows, and only then took it. So
 //! its bookmark has the places before and after a pending read, and other files show which of the two holds.
 
-use std::collections::BTreeMap;
-
 use serde::Deserialize;
 
 use super::files::{Files, records};
-use super::old::{Key, Old, OldOrigin};
-use crate::arrival::{Age, Arrival};
-use crate::decode::{BadInput, Declaration};
-use crate::delivery::{Message, Rows};
-use crate::now_ms;
-use crate::source::{Doubt, FilePlace, Line, Lines, Place, boot, input_id};
-
-/// At a stop with no room, so many reads behind the pending one were copied, under the keys that follow its own.
-const COPIES_MAX: u64 = 4096;
+use super::origin::{Key, OldOrigin};
 
 #[derive(Deserialize)]
-struct Bookmark {
-    stream: String,
+pub(super) struct Bookmark {
+    pub(super) stream: String,
     /// Of a regular file. It begins with the inode.
-    version: Option<String>,
-    boot: Option<String>,
-    place: OldPlace,
-    pending: Option<Pending>,
+    pub(super) version: Option<String>,
+    pub(super) boot: Option<String>,
+    pub(super) place: OldPlace,
+    pub(super) pending: Option<Pending>,
 }
 
 #[derive(Deserialize)]
-struct Pending {
-    origin: OldOrigin,
-    length: usize,
-    time_ms: Option<u64>,
-    after: OldPlace,
-    after_copy: Option<OldPlace>,
+pub(super) struct Pending {
+    pub(super) origin: OldOrigin,
+    pub(super) length: usize,
+    pub(super) time_ms: Option<u64>,
+    pub(super) after: OldPlace,
+    pub(super) after_copy: Option<OldPlace>,
 }
 
 #[derive(Clone, Deserialize)]
-struct OldPlace {
-    columns: serde_json::Value,
+pub(super) struct OldPlace {
+    pub(super) columns: serde_json::Value,
     #[serde(with = "hex")]
-    partial: Vec<u8>,
-    is_torn: bool,
+    pub(super) partial: Vec<u8>,
+    pub(super) is_torn: bool,
     #[serde(default)]
-    is_headless: bool,
-    is_after_return: bool,
-    lines: u64,
-    position: u64,
+    pub(super) is_headless: bool,
+    pub(super) is_after_return: bool,
+    pub(super) lines: u64,
+    pub(super) position: u64,
     #[serde(default)]
-    hash: u64,
+    pub(super) hash: u64,
 }
 
 pub(super) fn pending_key(files: &Files) -> Option<Key> {
     Some(newest(files)?.pending?.origin.key)
 }
 
-/// The cursors of the last file that was saved and of the last input, with the rows of a port's last read.
-pub(super) fn messages(old: &Old, declaration: &Declaration) -> Vec<Message> {
-    let saved = first(&old.files.read("input-saved")).map(|saved| saved.convert(old, declaration));
-    saved.into_iter().chain(newest(&old.files).map(|last| last.convert(old, declaration))).collect()
-}
-
-fn newest(files: &Files) -> Option<Bookmark> {
+pub(super) fn newest(files: &Files) -> Option<Bookmark> {
     first(&files.annexed("input")).or_else(|| first(&files.read("input"))).or_else(|| {
         let mut copy = first(&files.read("input-copy"))?;
         // Of a stream's older bookmark, only the header is still good.
@@ -74,93 +58,6 @@ fn newest(files: &Files) -> Option<Bookmark> {
     })
 }
 
-fn first(bytes: &[u8]) -> Option<Bookmark> {
+pub(super) fn first(bytes: &[u8]) -> Option<Bookmark> {
     records(bytes).into_iter().next()
-}
-
-impl Bookmark {
-    fn convert(self, old: &Old, declaration: &Declaration) -> Message {
-        let (place, rows_stored, is_past) = self.settle(old);
-        let doubt = match place {
-            OldPlace { is_torn: true, .. } => Doubt::Torn,
-            OldPlace { is_headless: true, .. } => Doubt::Headless,
-            _ => Doubt::None,
-        };
-        let OldPlace { lines: count, is_after_return, .. } = *place;
-        let line = Line { count, is_after_return, doubt, rows_stored };
-        let (mut lines, mut rows) = (Lines::new(declaration.clone(), &[], line), Rows::default());
-        lines.decoder.adopt(place.columns.clone());
-        let place = match &self.version {
-            Some(version) => Place::File(file_place(version, place)),
-            None => {
-                let mut begun = place.partial.clone();
-                let held = if self.is_device() && !is_past { page(old, "input-read") } else { Vec::new() };
-                // After a power cut, that page may be older or newer than the bookmark.
-                if !held.is_empty() && self.boot.as_deref().map(str::trim) != Some(boot()) {
-                    rows.skip("a read", BadInput::Orphaned, &held, now_ms());
-                } else {
-                    begun.extend(held);
-                    let time_ms = self.pending.as_ref().and_then(|it| it.time_ms).unwrap_or_else(now_ms);
-                    begun.drain(
-                        ..lines.read(&begun.clone(), false, Arrival { time_ms, age: Age::Live }, &mut rows),
-                    );
-                }
-                if self.stream.starts_with('/') {
-                    lines.line.rows_stored = 0;
-                }
-                Place::Stream(begun)
-            }
-        };
-        Message::new(rows, lines.cursor(place).progress(input_id(&self.stream)))
-    }
-
-    /// Where the input goes on, how many rows from there are stored already, and whether that is past the pending read.
-    fn settle(&self, old: &Old) -> (&OldPlace, u32, bool) {
-        let Some(pending) = &self.pending else { return (&self.place, 0, false) };
-        let is_copy = |key| match (key, pending.origin.key) {
-            (Key::Lines(key), Key::Lines(own)) => key.wrapping_sub(own) <= COPIES_MAX,
-            _ => false,
-        };
-        let unsigned = old.unsigned(&BTreeMap::new());
-        let copies = unsigned.iter().filter(|it| it.origin.is_some_and(|origin| is_copy(origin.key)));
-        let copied: usize = copies.map(|it| it.rows.rows.len()).sum();
-        let missing = old.missing(pending.origin);
-        let signed = missing
-            .as_ref()
-            .map_or(0, |missing| old.marks[&pending.origin.key].doubtful.len() - missing.len());
-        let is_stored = copied > 0 || missing.is_some_and(|missing| missing.is_empty());
-        let is_past = if self.version.is_some() {
-            is_stored
-        } else if self.is_device() {
-            is_stored || page(old, "input-read").is_empty()
-        } else if self.stream.starts_with("socket:") {
-            !page(old, "input-received").is_empty()
-        } else {
-            // A named pipe usually ends with its reader, and what comes next in it is then new.
-            old.files.read("input-taken").len() >= pending.length || is_stored && self.stream.starts_with('/')
-        };
-        match is_past {
-            true => (pending.after_copy.as_ref().unwrap_or(&pending.after), 0, true),
-            false => (&self.place, copied.max(signed) as u32, false),
-        }
-    }
-
-    fn is_device(&self) -> bool {
-        self.stream.starts_with("/dev/")
-    }
-}
-
-fn file_place(version: &str, old: &OldPlace) -> FilePlace {
-    let inode = version.split(' ').next().and_then(|inode| inode.parse().ok()).unwrap_or(0);
-    let mut place =
-        FilePlace { inode, position: old.position, hash: old.hash, has_rows: true, ..FilePlace::default() };
-    place.retreat(&old.partial);
-    place
-}
-
-/// What was read into one of its pages.
-fn page(old: &Old, name: &str) -> Vec<u8> {
-    let mut bytes = old.files.read(name);
-    bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
-    bytes
 }

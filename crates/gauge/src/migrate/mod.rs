@@ -1,13 +1,14 @@
-//! Imports the spools of release 0.1.0 and earlier, and reads [old cursors](cursor). Nothing else knows their formats.
+//! Imports the spools of release 0.1.0 and earlier. Nothing else knows their formats.
 //!
 //! First the file `lock` gives way to a folder of that name, on which those programs fail to start. The old files are
 //! then read as inputs are: each commit says how far it has come in them, so an import that is killed goes on. Only
 //! what is committed is cut out of them, and only if the disk has no room for both.
 
 mod bookmark;
-mod cursor;
 mod files;
 mod old;
+mod origin;
+mod resume;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
@@ -17,11 +18,11 @@ use std::path::Path;
 use rustix::fs::{FallocateFlags, fallocate};
 use tidewatch_proof::{Hash, SensorId};
 
-pub(crate) use self::cursor::OldCursor;
 use self::files::{LOCK, OLD_LOCK, PAGE_BYTES};
 pub(crate) use self::old::Old;
 use self::old::{DONE, Item};
 use crate::decode::Declaration;
+use crate::source::OldCursor;
 use crate::spool::{Spool, is_full, of_another};
 use crate::{Notice, in_use};
 
@@ -98,7 +99,7 @@ fn import_in_steps(
     step_rows: usize,
 ) -> io::Result<()> {
     let mut done = spool.imported().clone();
-    let last = (!done.contains_key(DONE)).then(|| old.last_items(declaration));
+    let last = (!done.contains_key(DONE)).then(|| old.last_items(resume::messages(old, declaration)));
     let mut items = old.items(done.clone()).peekable();
     loop {
         if step_rows == STEP_ROWS.0 {

@@ -10,7 +10,8 @@ use tidewatch_proof::{Entry, Hash, Kind, Measurement, SensorId};
 
 use super::bookmark;
 use super::files::{Files, first_number, lines, records};
-use crate::decode::{BadInput, Declaration, Row, Sample};
+use super::origin::{Key, OldOrigin};
+use crate::decode::{BadInput, Row, Sample};
 use crate::delivery::{Message, Progress, Rows};
 use crate::now_ms;
 use crate::spool::Imported;
@@ -61,18 +62,6 @@ struct Note {
     /// Stretches of numbers that were passed over in bad sectors.
     #[serde(default)]
     unread: Vec<(u64, u64)>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-pub(super) enum Key {
-    Packet(u16),
-    Lines(u64),
-}
-
-#[derive(Clone, Copy, Deserialize)]
-pub(super) struct OldOrigin {
-    pub(super) key: Key,
-    digest: u64,
 }
 
 /// It was written before its message's entries.
@@ -182,9 +171,8 @@ impl Old {
             .take_while(move |_| !is_done)
     }
 
-    /// What is no row: the broker's topics, refused rows that had no room, and the place in the input.
-    pub(super) fn last_items(&self, declaration: &Declaration) -> Vec<Imported> {
-        let mut messages = bookmark::messages(self, declaration);
+    /// What is no row: the `messages` with the place in the input, the broker's topics, and refused rows that had no room.
+    pub(super) fn last_items(&self, mut messages: Vec<Message>) -> Vec<Imported> {
         // Each holds a beginning of the same lines.
         let overflow = [self.files.read("skipped-overflow"), self.files.annexed("skipped-overflow")];
         let mut kept =

@@ -1,4 +1,4 @@
-//! Where a gauge is in an input. It is stored as a version and then in Borsh, so any change needs a new version.
+//! Where a gauge is in an input. It is [stored](super::stored_cursor) in Borsh, so any change needs a new version.
 
 use std::fs;
 use std::sync::LazyLock;
@@ -7,9 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::arrival::Arrival;
 use crate::decode::Oversize;
-use crate::delivery::{Progress, Saved};
-use crate::migrate::OldCursor;
-use crate::{digest, encode};
+use crate::digest;
 
 /// What the bytes so far mean for the next record. It is part of the stored [`Cursor`].
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -36,7 +34,6 @@ pub(crate) enum Doubt {
     Document(Oversize),
 }
 
-const VERSION: u8 = 4;
 const FNV_PRIME: u64 = 0x100_0000_01b3;
 const FNV_PRIME_INVERSE: u64 = 0xce96_5057_aff6_957b;
 
@@ -78,21 +75,6 @@ pub(crate) struct FilePlace {
     pub(crate) has_refused: bool,
     /// A digest of the last of them.
     pub(crate) tail: u64,
-}
-
-impl Cursor {
-    pub(super) fn of(input: u64, saved: &Saved) -> Option<Self> {
-        let bytes = saved.cursors.get(&input)?;
-        match bytes.split_first()? {
-            (&VERSION, cursor) => borsh::from_slice(cursor).ok(),
-            _ => OldCursor::read(bytes).map(Self::from),
-        }
-    }
-
-    pub(crate) fn progress(self, input: u64) -> Progress {
-        let cursor = Some((input, Some(encode(&(VERSION, &self)))));
-        Progress { cursor, decoder: Some(self.decoder), ..Progress::default() }
-    }
 }
 
 impl FilePlace {

@@ -4,7 +4,8 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::mirror::{Draft, Link, Mirror, PAGE_BYTES};
+use super::mirror::{Draft, Mirror};
+use super::page::{Link, PAGE_BYTES};
 use crate::encode;
 
 /// What follows a value that fills its last page, as zeros follow any other.

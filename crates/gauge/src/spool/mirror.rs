@@ -6,17 +6,16 @@
 //! A head then comes from its third copy, and any other page from [the parity](parity).
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, ErrorKind};
+use std::io::{self};
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use tidewatch_disk::{Disk, DiskFile};
 
+use super::page::{FILES, Link, PAGE_BYTES, extend, offset, read_copy};
 use super::{is_full, parity};
 use crate::digest;
 
-pub(super) const FILES: [&str; 2] = ["pages-a", "pages-b"];
-pub(super) const PAGE_BYTES: usize = 4096;
 /// What a head holds behind its checksum, version and generation.
 pub(super) const ROOT_BYTES: usize = PAGE_BYTES - 17;
 /// A head of an earlier version lacks the state's last fields, and reads as if they were empty.
@@ -24,13 +23,6 @@ const VERSION: u8 = 3;
 const HEADS: u32 = 2;
 /// The files grow by at least this much, since each growth costs the file system a write of its own.
 const STEP_PAGES: u32 = 8;
-
-/// Where a page is, and what it must hold.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(super) struct Link {
-    pub(super) slot: u32,
-    pub(super) checksum: u64,
-}
 
 pub(super) struct Mirror {
     disk: Arc<dyn Disk>,
@@ -104,7 +96,7 @@ impl Mirror {
         }
         let (mut heads, mut bad, mut is_uneven) = (Vec::new(), Vec::new(), sizes[0] != sizes[1]);
         for slot in 0..HEADS {
-            let copies = FILES.map(|name| mirror.read_copy(name, slot));
+            let copies = FILES.map(|name| read_copy(mirror.disk(), name, slot));
             let sound = copies.iter().flatten().filter_map(|page| Some((generation_of(page)?, page.clone())));
             match sound.max() {
                 Some((_, page)) if page[8] > VERSION => {
@@ -179,15 +171,18 @@ impl Mirror {
 
     /// Makes the parity anew, if it does not fit the pages in use.
     pub(super) fn check_parity(&self) {
-        let links = links_of(&self.live);
-        parity::update(self, &links, &links, &BTreeMap::new()).ok();
+        self.update_parity(&self.links(), &BTreeMap::new());
+    }
+
+    fn update_parity(&self, now: &BTreeSet<Link>, new: &BTreeMap<u32, Vec<u8>>) {
+        parity::update(self.disk(), |link| self.read(*link).ok().flatten(), &self.links(), now, new).ok();
     }
 
     /// Reads a page, and mends its bad copies. `None` if both can be read, and it is lost.
     pub(super) fn read(&self, link: Link) -> io::Result<Option<Vec<u8>>> {
-        let copies = FILES.map(|name| self.read_copy(name, link.slot));
+        let copies = FILES.map(|name| read_copy(self.disk(), name, link.slot));
         let sound = copies.iter().flatten().find(|page| digest(&[page]) == link.checksum).cloned();
-        let Some(page) = sound.or_else(|| parity::rebuild(self, link)) else {
+        let Some(page) = sound.or_else(|| parity::rebuild(self.disk(), link)) else {
             return copies.into_iter().try_for_each(|copy| copy.map(drop)).map(|()| None);
         };
         self.mend(link.slot, &page, &copies).ok();
@@ -228,13 +223,7 @@ impl Mirror {
         }
         self.write_head(&files, root)?;
         if let Some(pages) = pages {
-            parity::update(
-                self,
-                &links_of(&self.live),
-                &links_of(&pages.live),
-                &BTreeMap::from_iter(pages.new),
-            )
-            .ok();
+            self.update_parity(&links_of(&pages.live), &BTreeMap::from_iter(pages.new));
             self.live = pages.live;
             let end = self.live.values().max().map_or(0, |last| last + 1).max(wanted + 4 * STEP_PAGES);
             if length(&files).is_ok_and(|length| length > 2 * end) {
@@ -273,15 +262,6 @@ impl Mirror {
     /// They are opened for each use, so that a thousand idle gauges hold no descriptors for them.
     fn files(&self) -> io::Result<[Arc<dyn DiskFile>; 2]> {
         Ok([self.disk.create(FILES[0])?, self.disk.create(FILES[1])?])
-    }
-
-    /// What is cut off or removed reads as zeros.
-    pub(super) fn read_copy(&self, name: &str, slot: u32) -> io::Result<Vec<u8>> {
-        let mut page = vec![0; PAGE_BYTES];
-        match self.disk.open(name)?.map(|file| file.read_at(offset(slot), &mut page)) {
-            Some(Err(error)) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
-            _ => Ok(page),
-        }
     }
 
     /// Overwrites each copy that is not `page`, and tells whether there was one.
@@ -350,22 +330,9 @@ fn grow(files: &[Arc<dyn DiskFile>; 2], pages: u32) -> io::Result<()> {
         .try_for_each(|pages| files.iter().try_for_each(|file| extend(&**file, pages)))
 }
 
-/// With real zeros, since a hole takes no room in advance.
-pub(super) fn extend(file: &dyn DiskFile, pages: u32) -> io::Result<()> {
-    let size = file.size()?;
-    match offset(pages).saturating_sub(size) {
-        0 => Ok(()),
-        more => file.write_at(size, &vec![0; more as usize]),
-    }
-}
-
 /// How many pages both files have.
 fn length([first, second]: &[Arc<dyn DiskFile>; 2]) -> io::Result<u32> {
     Ok((first.size()?.min(second.size()?) / PAGE_BYTES as u64) as u32)
-}
-
-fn offset(slot: u32) -> u64 {
-    u64::from(slot) * PAGE_BYTES as u64
 }
 
 fn padded(bytes: &[u8]) -> Vec<u8> {

@@ -2,7 +2,6 @@
 
 use std::io;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Kind;
 
 use super::rows::Stored;
@@ -18,14 +17,6 @@ const SLACK_MS: (u64, u64) = (2_000, 10_000);
 
 const HELD_UNTIL_DATE: Notice =
     Notice::Misleading("a row that was dated ahead has waited until its date, and would pass for a new one");
-
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Misdated {
-    /// An earlier release set this if it had dated a row early, and a gap was to follow.
-    pub(super) early_ms: Option<u64>,
-    /// The last row that was seen to be dated ahead, and its date. If it waits until then, it passes for a new one.
-    ahead: Option<(u64, u64)>,
-}
 
 impl State {
     /// Holds the `newest` row and its date against the clock, which may have been set back since that row came.

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_disk::{Disk, DiskFile};
 
-use super::mirror::{PAGE_BYTES, extend};
+use super::page::{PAGE_BYTES, extend};
 use crate::{digest, encode};
 
 const BYTES_MAX: u64 = 1 << 20;

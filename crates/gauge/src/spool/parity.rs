@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_disk::Disk;
 
-use super::mirror::{FILES, Link, Mirror, PAGE_BYTES, extend};
 use super::note;
+use super::page::{FILES, Link, PAGE_BYTES, extend, read_copy};
 use crate::{digest, encode};
 
 pub(super) const FILE: &str = "parity";
@@ -41,13 +42,13 @@ impl Parity {
 }
 
 /// The page behind `link`, if all others can be read in one file.
-pub(super) fn rebuild(mirror: &Mirror, link: Link) -> Option<Vec<u8>> {
-    let parity = note::read::<Parity>(mirror.disk(), FILE).filter(|parity| parity.has(link.slot))?;
+pub(super) fn rebuild(disk: &dyn Disk, link: Link) -> Option<Vec<u8>> {
+    let parity = note::read::<Parity>(disk, FILE).filter(|parity| parity.has(link.slot))?;
     let others = (0..8 * parity.slots.len() as u32).filter(|&slot| slot != link.slot && parity.has(slot));
     [FILES, [FILES[1], FILES[0]]].into_iter().find_map(|[first, second]| {
         let mut page = parity.page.to_vec();
         for slot in others.clone() {
-            xor(&mut page, &mirror.read_copy(first, slot).or_else(|_| mirror.read_copy(second, slot)).ok()?);
+            xor(&mut page, &read_copy(disk, first, slot).or_else(|_| read_copy(disk, second, slot)).ok()?);
         }
         (digest(&[&page]) == link.checksum).then_some(page)
     })
@@ -56,13 +57,13 @@ pub(super) fn rebuild(mirror: &Mirror, link: Link) -> Option<Vec<u8>> {
 /// Brings it from the pages `before` to those `now`, which are all still on the disk. It leaves out any that is lost.
 /// The `new` ones are not read back, since they may have gone into a bad sector.
 pub(super) fn update(
-    mirror: &Mirror,
+    disk: &dyn Disk,
+    read: impl Fn(&Link) -> Option<Vec<u8>>,
     before: &BTreeSet<Link>,
     now: &BTreeSet<Link>,
     new: &BTreeMap<u32, Vec<u8>>,
 ) -> io::Result<()> {
-    let read = |link: &Link| mirror.read(*link).ok().flatten();
-    let kept = note::read::<Parity>(mirror.disk(), FILE).and_then(|mut parity| {
+    let kept = note::read::<Parity>(disk, FILE).and_then(|mut parity| {
         let had = BTreeSet::from_iter(before.iter().copied().filter(|link| parity.has(link.slot)));
         (parity.digest == digest_of(&had)).then_some(())?;
         had.difference(now).try_for_each(|link| read(link).map(|page| parity.toggle(link.slot, &page)))?;
@@ -72,7 +73,7 @@ pub(super) fn update(
         return Ok(());
     }
     // On a full disk this fails before all pages are read in vain.
-    let file = mirror.disk().create(FILE)?;
+    let file = disk.create(FILE)?;
     extend(&*file, 2)?;
     let (mut parity, mut links) = kept.unwrap_or((Parity::empty(), BTreeSet::new()));
     for link in now - &links {

@@ -6,7 +6,8 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Kind, Measurement};
 
-use super::mirror::{Draft, Link, Mirror, PAGE_BYTES};
+use super::mirror::{Draft, Mirror};
+use super::page::{Link, PAGE_BYTES};
 use crate::decode::{Row, Sample};
 
 /// Flags in a row's count of values. The second says that its kinds are those of the row before it, and are left out.

@@ -15,17 +15,19 @@ use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::{Reading, SensorId};
 
 use super::blob::{Blob, PADDING, Walk};
 use super::given::Given;
 use super::is_full;
-use super::mirror::{Draft, Mirror, PAGE_BYTES, ROOT_BYTES};
-use super::misdated::Misdated;
+use super::mirror::{Draft, Mirror, ROOT_BYTES};
 use super::old_records::OldRecords;
 use super::packs::Packs;
+use super::page::PAGE_BYTES;
 use super::queue::Queue;
 use super::rain::Rain;
 use super::rows::{Leaf, Span, Stored, read_rows, write_rows};
+use crate::decode::Sample;
 use crate::encode;
 use crate::source::Lead;
 
@@ -110,6 +112,15 @@ pub(super) struct Cold {
     pub(super) leaves: Vec<Leaf>,
 }
 
+/// What is noted of [rows whose dates would mislead](super::misdated).
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Misdated {
+    /// An earlier release set this if it had dated a row early, and a gap was to follow.
+    pub(super) early_ms: Option<u64>,
+    /// The last row that was seen to be dated ahead, and its date. If it waits until then, it passes for a new one.
+    pub(super) ahead: Option<(u64, u64)>,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Root<H> {
     Inline(H),
@@ -148,7 +159,7 @@ impl State {
     /// Commits this state in place of `last`. With no `slack` to leave, it is one that only makes room.
     pub(super) fn save(mut self, last: &Self, mirror: &mut Mirror, slack: u32) -> io::Result<Self> {
         self.hot.queue.numbered.iter().for_each(|&run| self.hot.given.note(run));
-        self.forget_packs();
+        self.hot.packs.forget_below(self.hot.queue.lowest().unwrap_or(u64::MAX));
 
         let root = encode(&Root::Inline(&self.hot));
         let is_crowded = root.len() + if slack > 0 { HEAD_SLACK_BYTES } else { 0 } > ROOT_BYTES;
@@ -217,6 +228,10 @@ impl State {
         self.hot.dated = Span::widen(self.hot.dated, row.date());
         self.hot.tail.push(row);
         self.hot.queue.unnumbered.end += 1;
+    }
+
+    pub(super) fn reading(&self, number: u64, Sample { time_ms, measurements }: Sample) -> Reading {
+        Reading { sensor: SensorId(self.hot.sensor), number, time_ms, measurements }
     }
 
     /// The rows from this one to the end of its page. There are none if it is lost.

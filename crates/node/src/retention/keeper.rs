@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::mend::mend;
-use super::skipper::{Skip, Wait};
+use super::skipper::{Skip, Skipper, Wait};
 use super::unchecked::Unchecked;
 use crate::archives::checks::Check;
 use crate::archives::looks::{Look, holdings, nth_largest, shared_end};
@@ -36,10 +36,10 @@ const PAUSE_BEHIND_MAX: Duration = Duration::from_secs(3);
 const DROP_ENTRIES_MAX: u64 = 1 << 22;
 const DROP_SHARE: u64 = 64;
 
-pub(super) struct Keeper {
-    pub(super) api: Arc<Api>,
-    pub(super) unchecked: Unchecked,
-    pub(super) skip: Skip,
+struct Keeper {
+    api: Arc<Api>,
+    unchecked: Unchecked,
+    skip: Skip,
     /// The entries of the logs that it has set [aside].
     asides: Vec<Range<u64>>,
     lots: RandomState,
@@ -72,7 +72,7 @@ pub(crate) async fn keep(api: Arc<Api>) {
             if is_serving {
                 let floor = keeper.tidy(&mut looks, &roster, retention).await;
                 keeper.api.log.drop_below(floor);
-            } else if keeper.skip(&mut looks, &roster, retention).await.is_some() {
+            } else if keeper.skipper().skip(&mut looks, &roster, retention).await.is_some() {
                 return;
             }
             keeper.report(&looks);
@@ -84,14 +84,13 @@ pub(crate) async fn keep(api: Arc<Api>) {
 }
 
 impl Keeper {
-    pub(super) fn check<'a>(
-        &'a self,
-        tree: &'a Frontier,
-        indices: Range<u64>,
-        is_serving: bool,
-    ) -> Check<'a> {
+    fn check<'a>(&'a self, tree: &'a Frontier, indices: Range<u64>) -> Check<'a> {
         let nodes = self.api.archives.roster().params().nodes as u64;
-        Check { tree, indices, is_serving, nodes, lots: &self.lots }
+        Check { tree, indices, is_serving: true, nodes, lots: &self.lots }
+    }
+
+    fn skipper(&mut self) -> Skipper<'_> {
+        Skipper { api: &self.api, unchecked: &mut self.unchecked, skip: &mut self.skip, lots: &self.lots }
     }
 
     /// Goes on with one check, the oldest entries first. Returns the floor that the log may rise to now.
@@ -99,7 +98,7 @@ impl Keeper {
         let (tree, copies) = (self.api.log.floor_tree(), retention.copies_needed());
         for indices in self.asides.clone().into_iter().filter(|it| it.end <= tree.size()) {
             // One that too few archives hold stays, and holds nothing up.
-            if let Some(served) = self.check(&tree, indices.clone(), true).run(looks, copies).await {
+            if let Some(served) = self.check(&tree, indices.clone()).run(looks, copies).await {
                 if served == indices.end {
                     self.remove_aside(indices).await;
                 }
@@ -111,7 +110,7 @@ impl Keeper {
         // It is empty if the skip has come to nothing.
         let mut settled = start;
         if !step.is_empty() {
-            settled = self.check(&tree, step, true).run(looks, copies).await.unwrap_or(start);
+            settled = self.check(&tree, step).run(looks, copies).await.unwrap_or(start);
         }
         if settled < tree.size() {
             settled = self.pass_over(roster, settled).await;
@@ -153,7 +152,7 @@ impl Keeper {
         }
         let floor = spawn_blocking(move || next_floor(&log, vouched, &own)).await.ok()?.ok()??;
         let tree = floor.tree();
-        let served = self.check(&tree, start..tree.size(), true).run(looks, copies).await?;
+        let served = self.check(&tree, start..tree.size()).run(looks, copies).await?;
         // The floor rises with the next checkpoint, which takes a round.
         (served == tree.size()).then(|| self.api.bridge.want_seal()).map(|()| floor)
     }

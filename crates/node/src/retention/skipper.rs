@@ -5,6 +5,7 @@
 //! it votes first and leaves entries [unchecked](super::unchecked). So emptying the nodes in turn leaves every unchecked entry on some.
 
 use std::collections::BTreeSet;
+use std::hash::RandomState;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,12 +16,14 @@ use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use tracing::{info, warn};
 
-use super::keeper::Keeper;
+use super::unchecked::Unchecked;
 use crate::adoption;
+use crate::archives::checks::Check;
 use crate::archives::looks::{Look, first_segments, holdings, nth_largest, shared_end};
 use crate::archives::peers::{self, Need, Peers, STALL_LONG, STALL_SHORT};
 use crate::archives::unmarked::Replay;
 use crate::archives::{lock, snapshots};
+use crate::service::Api;
 
 /// Twice what an entry takes on a node's disk.
 const ROOM_PER_ENTRY_BYTES: u64 = 200;
@@ -83,7 +86,15 @@ impl Skip {
     }
 }
 
-impl Keeper {
+/// What a skip works with, for one look at the archives.
+pub(super) struct Skipper<'a> {
+    pub(super) api: &'a Api,
+    pub(super) unchecked: &'a mut Unchecked,
+    pub(super) skip: &'a mut Skip,
+    pub(super) lots: &'a RandomState,
+}
+
+impl Skipper<'_> {
     /// Leaves a snapshot in the data folder, if the node needs one and may take one.
     pub(super) async fn skip(
         &mut self,
@@ -169,7 +180,10 @@ impl Keeper {
         let Outlook { peers, own, need: Need { is_cut_off, .. }, .. } = outlook;
         let (prefix, snapshot) = self.snapshot(looks, outlook, indices.end).await?;
         self.skip.hold_back(&self.api.log, true);
-        let served = self.check(&prefix.tree, indices.clone(), false).run(looks, copies).await?;
+        let nodes = self.api.archives.roster().params().nodes as u64;
+        let check =
+            Check { tree: &prefix.tree, indices: indices.clone(), is_serving: false, nodes, lots: self.lots };
+        let served = check.run(looks, copies).await?;
         let (rest, checked_end) = (served..indices.end, shared_end(looks, served));
         if rest.is_empty() || peers.keep(&rest) {
             return Some((prefix, snapshot, served));

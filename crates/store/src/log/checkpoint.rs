@@ -9,7 +9,6 @@ use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::Floor;
 use crate::geometry::Geometry;
-use crate::migrate;
 use crate::register::Value;
 
 pub(crate) const CHECKPOINT: &str = "checkpoint";
@@ -89,10 +88,6 @@ impl Checkpoint {
 }
 
 impl Value for Checkpoint {
-    fn migrate(format: u16, old: &[u8]) -> Option<Self> {
-        migrate::checkpoint(format, old)
-    }
-
     fn is_sound(&self) -> bool {
         self.peaks.len() == self.size.count_ones() as usize
             && self.tail.len() as u64 == self.size % PIECE_ENTRIES

@@ -5,8 +5,10 @@
 //! changes any more, and every reading must be saved. Then all is healed, and every correct node must
 //! come to serve the whole log.
 
-mod draw;
+mod dice;
 mod lasting;
+mod storm;
+mod trial;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -18,7 +20,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub use self::draw::{Trial, Valleys};
+pub use self::trial::{Trial, Valleys};
 use super::SetupError;
 use crate::report::Report;
 
@@ -32,6 +34,13 @@ thread_local! {
 /// The seed that this thread is running, so that a panic can say how to replay it.
 pub fn running_seed() -> Option<u64> {
     RUNNING.get()
+}
+
+impl Trial {
+    /// The same seed always gives the same trial.
+    pub fn draw(seed: u64, valleys: Valleys) -> Self {
+        if valleys.lasting { lasting::draw(seed) } else { storm::draw(seed, valleys) }
+    }
 }
 
 /// What some seeds came to. Tallies from many machines add up.

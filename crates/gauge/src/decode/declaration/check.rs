@@ -3,10 +3,13 @@
 use rust_decimal::Decimal;
 use tidewatch_proof::{Kind, Reading};
 
-use super::parts::{Choice, Names, Only};
-use super::{Condition, FIELDS_MAX, Field, Format, Mark, Resets, Role, Selector, Terms, Test, ValueRule};
+use super::parts::Choice;
+use super::{Condition, Format, Mark, Terms, Test};
+use crate::decode::field::{FIELDS_MAX, Field, Role, Selector};
+use crate::decode::texts::{Names, Only};
 use crate::decode::time::TimeFormat;
 use crate::decode::unit::Unit;
+use crate::decode::value::{Resets, ValueRule};
 
 /// It bounds the decoder's state.
 const COUNTERS_MAX: usize = 4;

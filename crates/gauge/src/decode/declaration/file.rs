@@ -11,7 +11,8 @@ use tidewatch_proof::redact::quoted;
 use toml::Spanned;
 
 use super::Terms;
-use super::parts::{Charset, Choice, Separator, Texts};
+use super::parts::{Charset, Choice, Separator};
+use crate::decode::texts::Texts;
 
 const SETTINGS: &str = "format, encoding, separator, decimal, thousands, skip_lines, comment, ignore, section, \
                         columns, rows, address, measurement, only, unless, series, station, remarks, \

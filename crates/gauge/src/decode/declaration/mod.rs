@@ -11,19 +11,19 @@ use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use encoding_rs::{Encoding, UTF_8};
 use tidewatch_proof::Kind;
 
 pub use self::changes::Changes;
-pub(super) use self::parts::{Format, Mark, Names, Path, Resets, Selector, Texts, TimeRule, ValueRule};
-use super::json_rows::RowPath;
+pub(super) use self::parts::{Format, Mark};
+use super::field::{Field, Role};
+use super::row_path::RowPath;
 use super::section::Heading;
-use super::time::TimeFormat;
+use super::texts::{Names, Texts};
+use super::time::{TimeFormat, TimeRule};
+use super::value::ValueRule;
 use super::{Columns, digest};
 
-/// The most fields that a row is read for. It bounds the decoder's state.
-pub(super) const FIELDS_MAX: usize = 32;
 /// So much rain may fall among a few lost rows.
 pub(super) const STORM_MM: u8 = 200;
 
@@ -74,23 +74,6 @@ pub struct Terms {
     pub(super) fields: Vec<Field>,
 }
 
-#[derive(Debug, Clone)]
-pub(super) struct Field {
-    pub(super) role: Role,
-    pub(super) from: Selector,
-}
-
-/// What a field is read for.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum Role {
-    /// The time, or a part of it.
-    Time,
-    Zone,
-    Value(Kind),
-    /// The condition with this index.
-    Condition(u8),
-}
-
 /// One entry of an `only`, an `unless`, `series` or `frame`.
 #[derive(Debug, Clone)]
 pub(super) struct Condition {
@@ -120,20 +103,6 @@ impl Condition {
             Test::Unless => !self.names.has(text) && !flags.any(|it| !it.is_empty() && self.names.has(it)),
             Test::Series | Test::Frame => true,
         }
-    }
-}
-
-impl Role {
-    /// By the gauge's own names, in any case.
-    pub(super) fn named(name: &str) -> Result<Self, String> {
-        match name.trim().to_lowercase().as_str() {
-            "time" => Ok(Self::Time),
-            kind => kind.parse().map(Self::Value).map_err(|error| error.to_string()),
-        }
-    }
-
-    pub(super) fn kind(self) -> Option<Kind> {
-        if let Self::Value(kind) = self { Some(kind) } else { None }
     }
 }
 

@@ -42,8 +42,3 @@ pub(super) fn split(line: &str, separator: u8) -> Cells<'_> {
         }
     })
 }
-
-/// How many there are, without the empty ones that a spreadsheet adds at the end.
-pub(super) fn width(cells: &[Cow<'_, str>]) -> usize {
-    cells.iter().rposition(|cell| !cell.is_empty()).map_or(0, |last| last + 1)
-}

@@ -2,12 +2,14 @@
 
 use std::borrow::Cow;
 
-use super::cells::{split, width};
-use super::columns::Column;
+use super::cells::split;
 use super::{Columns, Header, Stage};
-use crate::decode::declaration::{Declaration, Format, Role, Selector};
+use crate::decode::columns::Column;
+use crate::decode::columns::width;
+use crate::decode::declaration::{Declaration, Format};
+use crate::decode::field::{Role, Selector};
+use crate::decode::number::{is_nan, number};
 use crate::decode::unit::{Unit, stated_in};
-use crate::decode::value::{is_nan, number};
 use crate::decode::{BadInput, Pass, digest, marks, name, sent_again};
 
 /// What loggers print for a failed value, and nobody names a column.

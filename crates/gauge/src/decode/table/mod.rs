@@ -1,7 +1,6 @@
 //! CSV and TOA5: a line is a row, and the declaration or a header says what its cells hold.
 
 mod cells;
-mod columns;
 mod header;
 mod titles;
 
@@ -12,15 +11,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
 use tidewatch_proof::Kind;
 
-use self::cells::{split, width};
-pub use self::columns::Columns;
+use self::cells::split;
 pub(super) use self::header::read_comment;
 pub(super) use self::titles::Titles;
-use super::declaration::{Declaration, Mark, Role};
+use super::columns::{Columns, width};
+use super::declaration::{Declaration, Mark};
+use super::field::ONE_OF_A_KIND;
+use super::field::Role;
 use super::name::{self, Name};
-use super::row::{Cell, ONE_OF_A_KIND, Origin};
+use super::number::number;
+use super::row::{Cell, Origin};
 use super::unit::Unit;
-use super::value::number;
 use super::{BadInput, Pass, digest, marks, unit_field};
 
 /// So many tables of one file have their widths remembered.

@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Kind;
 
-use crate::decode::declaration::{Declaration, Field, Selector};
+use crate::decode::declaration::Declaration;
+use crate::decode::field::{Field, Selector};
 use crate::decode::prose;
 use crate::decode::unit::{Unit, unit_in};
 use crate::decode::unit_field::among;

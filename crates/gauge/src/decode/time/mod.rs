@@ -2,6 +2,8 @@
 
 mod pattern;
 
+use std::collections::BTreeMap;
+
 use jiff::civil::{Date, DateTime, Time, date};
 use jiff::fmt::temporal::DateTimeParser;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
@@ -10,7 +12,8 @@ use serde::Deserialize;
 use tidewatch_proof::redact::quoted;
 
 use self::pattern::{by_patterns, reads_its_own_times};
-use super::declaration::{Texts, TimeRule};
+use super::field::{Selector, Selectors};
+use super::texts::Texts;
 
 const DAY_MS: i64 = 86_400_000;
 /// 1990. Clocks that were never set begin in 1970 or 1980.
@@ -20,6 +23,17 @@ const AHEAD_MS_MAX: i64 = 366 * DAY_MS;
 /// A gauge whose own clock is before 2020 does not know the date, and takes rows up to 2050.
 const CLOCK_SET_MS: i64 = 18_262 * DAY_MS;
 const LATEST_WITHOUT_CLOCK_MS: i64 = 29_220 * DAY_MS;
+
+#[derive(Debug, Clone, Default, Deserialize)]
+#[serde(default, deny_unknown_fields, expecting = "a table, as in { from = \"Date\", zone = \"UTC\" }")]
+pub(super) struct TimeRule {
+    pub(super) from: Selectors,
+    pub(super) format: TimeFormat,
+    pub(super) zone: Option<Zone>,
+    pub(super) zone_from: Option<Selector>,
+    pub(super) zones: BTreeMap<String, Zone>,
+    pub(super) range: Option<[Day; 2]>,
+}
 
 #[derive(Debug, Clone, Default, PartialEq, Deserialize)]
 #[serde(try_from = "Texts")]

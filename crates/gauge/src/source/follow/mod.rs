@@ -23,9 +23,9 @@ use super::Outlet;
 use super::cursor::{Cursor, FilePlace, Place, input_id};
 use super::file::{BATCH_ROWS, Next, OpenFile, begins_with};
 use super::lines::Lines;
+use super::old_cursor::OldCursor;
 use crate::decode::Declaration;
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
-use crate::migrate::OldCursor;
 use crate::{Notice, blocking};
 
 /// Polling also works on a network's file system, and for more files than a user may have watches.

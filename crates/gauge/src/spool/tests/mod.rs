@@ -10,7 +10,7 @@ use std::ops::Range;
 use tidewatch_disk::MemoryDisk;
 use tidewatch_proof::{Kind, Measurement};
 
-use super::mirror::{FILES, PAGE_BYTES};
+use super::page::{FILES, PAGE_BYTES};
 use super::*;
 use crate::decode::{Row, Sample};
 use crate::delivery::{Delivery, Message, Progress, Rows};

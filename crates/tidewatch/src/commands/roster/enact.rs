@@ -1,17 +1,17 @@
 //! The commands that take a change from its file into force, and a roster's file forward.
 
 use std::io::{self, IsTerminal};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use serde_json::json;
 use tidewatch_client::roster::{self, ApplyError, ApplyOptions, Progress, Step};
-use tidewatch_follower::export::timestamp;
-use tidewatch_proof::{Error, HolderSecret, Order, Params, Roster, RosterFile, Successor, secret_file};
+use tidewatch_proof::{Error, HolderSecret, Order, Params, Roster, RosterFile, secret_file};
 
 use super::change_file::ChangeFile;
+use super::show::{describe, explain, tally};
 use super::{RosterPath, copy, propose, words};
 use crate::commands::connect::block_on;
 use crate::output::{say, warn};
@@ -282,58 +282,4 @@ fn announce(roster: &Roster, json: bool) -> io::Result<()> {
             record.udp
         ))
     })
-}
-
-/// Prints what a change does, and who has signed it.
-pub(super) fn describe(
-    roster: &Roster,
-    next: &Successor,
-    file: &mut ChangeFile,
-    path: &Path,
-    json: bool,
-) -> anyhow::Result<()> {
-    let signers = file.check_signatures(roster, next.terms)?;
-    if json {
-        say(json!({
-            "change": path.display().to_string(),
-            "epoch": next.params.epoch,
-            "hash": hex::encode(next.terms.roster),
-            "effects": words::effects(roster, next),
-            "expires": expiry(file),
-            "signers": signers,
-            "threshold": roster.authority().map(|authority| authority.threshold),
-        }))?;
-    } else {
-        say(format!("{}\n{}", explain(roster, next, file, path), tally(roster, &signers, file)))?;
-    }
-    Ok(())
-}
-
-fn explain(roster: &Roster, next: &Successor, file: &ChangeFile, path: &Path) -> String {
-    let effects: String = words::effects(roster, next).iter().map(|line| format!("  {line}\n")).collect();
-    format!(
-        "{} leads from roster {} of {:?} to roster {}:\n{effects}Expires: {}\nNetwork: {}\nNext roster: {}",
-        path.display(),
-        roster.params().epoch,
-        roster.name(),
-        next.params.epoch,
-        expiry(file).map_or("never".into(), |time| format!("{time}, by the log's time")),
-        hex::encode(roster.params().network),
-        hex::encode(next.terms.roster)
-    )
-}
-
-fn expiry(file: &ChangeFile) -> Option<String> {
-    file.text.expires_at().map(|seconds| timestamp(seconds.saturating_mul(1000)))
-}
-
-fn tally(roster: &Roster, signers: &[String], file: &ChangeFile) -> String {
-    let (count, threshold) = (signers.len(), roster.authority().map_or(0, |it| usize::from(it.threshold)));
-    let names = if signers.is_empty() { String::new() } else { format!(" ({})", signers.join(", ")) };
-    let next = match file.restored_at() {
-        _ if count < threshold => "roster sign",
-        Some(_) => "restore node",
-        None => "roster apply",
-    };
-    format!("Signatures: {count} of {threshold}{names}. Next: `tidewatch {next}`.")
 }

@@ -3,6 +3,7 @@ pub(super) mod copy;
 mod enact;
 pub(super) mod list;
 mod propose;
+mod show;
 mod words;
 
 use std::path::{Path, PathBuf};

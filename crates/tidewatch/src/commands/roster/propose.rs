@@ -14,7 +14,7 @@ use tidewatch_proof::{
 };
 
 use super::change_file::ChangeFile;
-use super::{RosterPath, enact, list};
+use super::{RosterPath, list, show};
 
 const VALID_FOR: Duration = Duration::from_hours(30 * 24);
 
@@ -227,7 +227,7 @@ impl Draft {
         };
         let successor = file.successor(&roster)?;
         file.save(&self.change)?;
-        enact::describe(&roster, &successor, &mut file, &self.change, json)
+        show::describe(&roster, &successor, &mut file, &self.change, json)
     }
 
     /// The roster that the file leads to, and the file. A change that has been applied is replaced.

@@ -10,8 +10,9 @@ use std::time::Duration;
 use tidewatch_proof::{NodeId, Roster};
 use tokio::time::{Instant, timeout};
 
-use crate::http::Witness;
-use crate::{Http, SealCache};
+use super::Http;
+use super::witness::Witness;
+use crate::SealCache;
 
 /// How long an answer waits for the roster that it may need.
 const WAIT_MAX: Duration = Duration::from_secs(1);
@@ -26,23 +27,23 @@ const DRIP_TIME_MAX: Duration = Duration::from_secs(5);
 /// A node whose claim came to nothing is not believed for this long.
 const REST: Duration = Duration::from_secs(30);
 
-pub(crate) struct Tracker {
-    pub(crate) seals: Arc<SealCache>,
+pub(super) struct Tracker {
+    pub(super) seals: Arc<SealCache>,
     turn: tokio::sync::Mutex<()>,
     /// By each node's URL.
     attempts: Mutex<HashMap<String, Attempt>>,
-    pub(crate) witness: Witness,
+    pub(super) witness: Witness,
 }
 
 /// The roster that an answer names. A line of a stream names only the epoch.
 #[derive(Clone, Copy)]
-pub(crate) struct Named {
-    pub(crate) epoch: u32,
-    pub(crate) restored_at: Option<u32>,
+pub(super) struct Named {
+    pub(super) epoch: u32,
+    pub(super) restored_at: Option<u32>,
 }
 
 impl Named {
-    pub(crate) fn is_after(self, roster: &Roster) -> bool {
+    pub(super) fn is_after(self, roster: &Roster) -> bool {
         let own = roster.params();
         (self.restored_at.unwrap_or(own.restored_at), self.epoch) > (own.restored_at, own.epoch)
     }
@@ -55,7 +56,7 @@ enum Attempt {
 }
 
 impl Tracker {
-    pub(crate) fn new(seals: Arc<SealCache>) -> Self {
+    pub(super) fn new(seals: Arc<SealCache>) -> Self {
         Self {
             seals,
             turn: tokio::sync::Mutex::default(),
@@ -65,7 +66,7 @@ impl Tracker {
     }
 
     /// Takes the word of the node at `url` that this roster is in force. `source` reaches that node alone.
-    pub(crate) async fn catch_up(self: &Arc<Self>, url: String, source: Http, named: Named) {
+    pub(super) async fn catch_up(self: &Arc<Self>, url: String, source: Http, named: Named) {
         if self.begin(url, source, named) {
             let mut rosters = self.seals.rosters();
             // The answer is judged by whichever roster there is by then.
@@ -104,9 +105,29 @@ impl Tracker {
             if !named.is_after(&roster) {
                 return Some(());
             }
-            let (next, seals) =
-                (super::shown_by(source, NodeId(0), &roster, named.epoch).await?, self.seals.clone());
+            let (next, seals) = (source.shown_by(NodeId(0), &roster, named.epoch).await?, self.seals.clone());
             tokio::task::spawn_blocking(move || seals.advance(Arc::new(next))).await.ok()?;
         }
+    }
+}
+
+impl Http {
+    /// The first roster that [outranks](Roster::outranks) this one, among those that a node proves up to the epoch which it names.
+    /// That is the next, unless a restore has undone some of this one's changes.
+    pub(crate) async fn shown_by(&self, node: NodeId, roster: &Roster, epoch: u32) -> Option<Roster> {
+        let follow = async |roster: Roster| {
+            let transition = self.transition(node, roster.params().epoch).await.ok()?;
+            tokio::task::spawn_blocking(move || roster.follow(&transition).ok()).await.ok()
+        };
+        if epoch > roster.params().epoch
+            && let Some(next) = follow(roster.clone()).await?
+        {
+            return Some(next);
+        }
+        let mut other = roster.first();
+        while other.params().epoch < epoch && !other.outranks(roster) {
+            other = follow(other).await??;
+        }
+        other.outranks(roster).then_some(other)
     }
 }

@@ -4,8 +4,8 @@ use std::io::Read;
 
 use borsh::BorshDeserialize;
 
+use super::cursor::{Cursor, Doubt, FilePlace, Line, Place};
 use crate::arrival::{Age, Arrival};
-use crate::source::{Cursor, Doubt, FilePlace, Line, Place};
 
 /// One of an earlier version lacks the last fields, and reads as if they were empty.
 #[derive(BorshDeserialize)]
@@ -66,7 +66,7 @@ impl OldCursor {
     }
 
     /// The time of the newest row that it may have stored under `keep_repeats`, which had the spool remember none.
-    pub(super) fn unremembered_ms(&self) -> Option<u64> {
+    pub(crate) fn unremembered_ms(&self) -> Option<u64> {
         let OldPlace::File(file) = &self.place else { return None };
         let written_ms =
             (self.version == 1 && file.has_undated).then(|| (file.modified.0 + 1).max(0) as u64 * 1_000);

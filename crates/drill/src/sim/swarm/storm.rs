@@ -10,13 +10,12 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::dice::{Dice, has_packs, round};
+use super::trial::{FREEZE_LOAD_S, Trial, Valleys};
 use crate::scenario::{
     Act, Choice, Effect, Event, Expect, Hot, LiarGroup, Load, Phase, Scenario, Weather, WeatherChange,
 };
 use crate::sim::Options;
-
-/// The seconds of load in the freeze.
-const FREEZE_LOAD_S: f64 = 1.0;
 
 /// How long the bare quorum may take to save everything. This is a test of progress, not of speed.
 const FREEZE_PATIENCE: Duration = Duration::from_secs(60);
@@ -24,132 +23,71 @@ const FREEZE_PATIENCE: Duration = Duration::from_secs(60);
 /// One seed in this many has real signatures, if its valley is small.
 const REAL_SIGNATURES_EVERY: u64 = 200;
 
-/// One run of the swarm.
-#[derive(Debug, Clone)]
-pub struct Trial {
-    /// The valley and its faults.
-    pub scenario: Scenario,
-    /// The machines that it runs on.
-    pub options: Options,
-}
-
-/// The valleys that a swarm draws.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Valleys {
-    /// 129 to 160 nodes: the cheapest that aggregate their votes in two levels. Otherwise 4 to 40, mostly few, since a
-    /// seed is then cheap and a quorum is soon lost.
-    pub large: bool,
-    /// So few readings that the valley rests between them, and faults strike it at rest.
-    pub resting: bool,
-    /// One long trouble in a small valley, in place of a storm. The other choices then count for nothing.
-    pub lasting: bool,
-    /// The authority changes the roster during the storm, often just before a fault.
-    pub changing: bool,
-    /// It also adds and removes nodes, so that ids and quorums shift.
-    pub resizing: bool,
-    /// It also replaces every node, under [`Options::hostile_past`].
-    pub retiring: bool,
-    /// There are f liars, and all play the same one of [`Act::CONCERTED`].
-    pub colluding: bool,
-    /// Nodes reach just enough neighbours for any quorum to be connected, and stand in sites that share backhauls.
-    pub sparse: bool,
-    /// Nodes stand in sites of any sizes. Whole sites go dark, and liars often own whole ones.
-    pub sited: bool,
-}
-
-pub(super) struct Dice {
-    pub(super) rng: ChaCha8Rng,
-    /// The founders, among whom liars and lost disks are drawn. No later roster is smaller.
-    pub(super) nodes: usize,
-    /// Those, and the sites that begin vacant.
-    pub(super) sites: usize,
-    pub(super) storm_s: f64,
-}
-
-impl Trial {
-    /// The same seed always gives the same trial.
-    pub fn draw(seed: u64, valleys: Valleys) -> Self {
-        if valleys.lasting {
-            return super::lasting::draw(seed);
-        }
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let real_signatures = !valleys.large && seed.is_multiple_of(REAL_SIGNATURES_EVERY);
-        let nodes = match rng.random_range(0..100) {
-            _ if valleys.large => rng.random_range(129..=160),
-            _ if real_signatures => rng.random_range(4..=6),
-            20.. if valleys.sited => rng.random_range(7..=22),
-            0..40 => 4,
-            40..82 => rng.random_range(5..=7),
-            82..96 => rng.random_range(8..=13),
-            96..99 => rng.random_range(14..=24),
-            _ => rng.random_range(25..=40),
-        };
-        let sites = nodes + if valleys.resizing { rng.random_range(1..=9) } else { 0 };
-        let mut dice = Dice { storm_s: rng.random_range(3..=11).into(), rng, nodes, sites };
-        let mut scenario = Scenario {
-            name: "swarm".into(),
-            nodes: sites,
-            site_shares: None,
-            named_share: None,
-            founders: valleys.resizing.then_some(nodes),
-            seconds: dice.storm_s + FREEZE_LOAD_S,
-            seed,
-            lanes: Some(dice.pick([1, 2, 2, 3, 3, 3, 4, 7]).min(nodes as u8)),
-            pace_ms: if real_signatures {
-                Some(250)
-            } else {
-                dice.pick([None, Some(100), Some(150), Some(250)])
-            },
-            overridden: Vec::new(),
-            load: Load { gates: (seed % 3) as usize, packs: has_packs(seed), ..dice.load() },
-            network: dice.usual_weather(),
-            liars: Vec::new(),
-            events: Vec::new(),
-            expect: Expect { excuse: vec![[0.0, dice.storm_s]], ..Expect::default() },
-        };
-        if valleys.resting {
-            let period_ms = (scenario.load.period_ms * 10).min(scenario.seconds as u64 * 1000);
-            scenario.load = Load { period_ms, hot: None, lying_sensors: 0, gates: 0, ..scenario.load };
-        }
-        dice.add_faults(&mut scenario, valleys);
-        if valleys.sited {
-            dice.add_sites(&mut scenario);
-        }
-        if valleys.sparse {
-            dice.thin_out(&mut scenario);
-        }
-        if valleys.changing {
-            dice.add_changes(&mut scenario);
-        }
-        if valleys.resizing {
-            dice.add_resizings(&mut scenario);
-        }
-        if valleys.retiring {
-            let (at, nodes, effect) = (dice.time(dice.storm_s / 2.0), Choice::All, Effect::Replace);
-            scenario.events.push(Event { at, nodes, effect, lasts: None, every: None, times: None });
-        }
-        let options = Options {
-            hostile_past: valleys.retiring,
-            real_signatures,
-            sync: Duration::from_micros(dice.pick([0, 300, 1000, 1000, 8000])),
-            cpu_factor: dice.pick([0.0, 1.0, 1.0, 3.0]),
-            warm_up: Duration::from_secs(dice.pick([0, 2, 3, 3])),
-            segment_bytes: dice.pick([None, Some(4 << 10), Some(32 << 10)]),
-            freeze: Some(FREEZE_PATIENCE),
-            ..Options::default()
-        };
-        Self { scenario, options }
+/// The same seed always gives the same trial.
+pub(super) fn draw(seed: u64, valleys: Valleys) -> Trial {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let real_signatures = !valleys.large && seed.is_multiple_of(REAL_SIGNATURES_EVERY);
+    let nodes = match rng.random_range(0..100) {
+        _ if valleys.large => rng.random_range(129..=160),
+        _ if real_signatures => rng.random_range(4..=6),
+        20.. if valleys.sited => rng.random_range(7..=22),
+        0..40 => 4,
+        40..82 => rng.random_range(5..=7),
+        82..96 => rng.random_range(8..=13),
+        96..99 => rng.random_range(14..=24),
+        _ => rng.random_range(25..=40),
+    };
+    let sites = nodes + if valleys.resizing { rng.random_range(1..=9) } else { 0 };
+    let mut dice = Dice { storm_s: rng.random_range(3..=11).into(), rng, nodes, sites };
+    let mut scenario = Scenario {
+        name: "swarm".into(),
+        nodes: sites,
+        site_shares: None,
+        named_share: None,
+        founders: valleys.resizing.then_some(nodes),
+        seconds: dice.storm_s + FREEZE_LOAD_S,
+        seed,
+        lanes: Some(dice.pick([1, 2, 2, 3, 3, 3, 4, 7]).min(nodes as u8)),
+        pace_ms: if real_signatures { Some(250) } else { dice.pick([None, Some(100), Some(150), Some(250)]) },
+        overridden: Vec::new(),
+        load: Load { gates: (seed % 3) as usize, packs: has_packs(seed), ..dice.load() },
+        network: dice.usual_weather(),
+        liars: Vec::new(),
+        events: Vec::new(),
+        expect: Expect { excuse: vec![[0.0, dice.storm_s]], ..Expect::default() },
+    };
+    if valleys.resting {
+        let period_ms = (scenario.load.period_ms * 10).min(scenario.seconds as u64 * 1000);
+        scenario.load = Load { period_ms, hot: None, lying_sensors: 0, gates: 0, ..scenario.load };
     }
-
-    /// The second at which the storm ends and the freeze begins.
-    pub(super) fn storm_s(&self) -> u32 {
-        (self.scenario.seconds - FREEZE_LOAD_S) as u32
+    dice.add_faults(&mut scenario, valleys);
+    if valleys.sited {
+        dice.add_sites(&mut scenario);
     }
-}
-
-/// Readings that are signed alone are the harder load, so most seeds have those.
-pub(super) fn has_packs(seed: u64) -> bool {
-    seed % 7 > 3
+    if valleys.sparse {
+        dice.thin_out(&mut scenario);
+    }
+    if valleys.changing {
+        dice.add_changes(&mut scenario);
+    }
+    if valleys.resizing {
+        dice.add_resizings(&mut scenario);
+    }
+    if valleys.retiring {
+        let (at, nodes, effect) = (dice.time(dice.storm_s / 2.0), Choice::All, Effect::Replace);
+        scenario.events.push(Event { at, nodes, effect, lasts: None, every: None, times: None });
+    }
+    let options = Options {
+        hostile_past: valleys.retiring,
+        real_signatures,
+        sync: Duration::from_micros(dice.pick([0, 300, 1000, 1000, 8000])),
+        cpu_factor: dice.pick([0.0, 1.0, 1.0, 3.0]),
+        warm_up: Duration::from_secs(dice.pick([0, 2, 3, 3])),
+        segment_bytes: dice.pick([None, Some(4 << 10), Some(32 << 10)]),
+        freeze: Some(FREEZE_PATIENCE),
+        ..Options::default()
+    };
+    Trial { scenario, options }
 }
 
 impl Dice {
@@ -386,28 +324,7 @@ impl Dice {
         let (one, stretch, count) = (self.only(from), self.stretch(from, to), self.rng.random_range(1..=3));
         self.pick([one, stretch, stretch, Choice::All, Choice::Key(count), Choice::Count(count)])
     }
-
-    pub(super) fn only(&self, node: usize) -> Choice {
-        self.stretch(node, node + 1)
-    }
-
-    fn stretch(&self, from: usize, to: usize) -> Choice {
-        let share = |index: usize| (index * 1000 / self.sites) as f64 / 1000.0;
-        Choice::Reach(share(from), share(to))
-    }
-
-    pub(super) fn time(&mut self, before: f64) -> f64 {
-        round(self.rng.random_range(0.0..before))
-    }
-
-    pub(super) fn pick<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
-        choices[self.rng.random_range(0..N)]
-    }
 }
 
 /// The numbers that [`Dice::effect`] tells apart.
 const EFFECT_KINDS: usize = 17;
-
-fn round(seconds: f64) -> f64 {
-    (seconds * 1e3).round() / 1e3
-}

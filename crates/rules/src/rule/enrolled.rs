@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use tidewatch_proof::{Roster, SensorId, Steps};
+use tidewatch_proof::{Roster, SensorId};
 
-use crate::gauge::millis;
-use crate::terms::{PATIENCE_MS, Terms};
-use crate::{LAG_MS, Rule, Rules, Take};
+use super::terms::{PATIENCE_MS, Terms};
+use crate::time::millis;
+use crate::{LAG_MS, Rule, Take};
 
 /// An index at which the newest roster is in force.
 pub(crate) const NEWEST: u64 = u64::MAX - 1;
@@ -37,30 +37,6 @@ pub(crate) struct Excuse {
     span: Range<u64>,
     /// The log times of those indices, if the log had one at the first.
     pub(crate) times: Option<Range<i64>>,
-}
-
-impl Rules {
-    /// All the gauges that they watch, unless a rule is over the whole valley.
-    pub fn named_gauges(&self) -> Option<BTreeSet<SensorId>> {
-        let named = self.rules.iter().flat_map(|rule| rule.gauges.keys().copied());
-        self.rules.iter().all(|rule| !rule.enrolled.is_all).then(|| named.collect())
-    }
-
-    /// How closely they must see log time move. A rule on silence needs every outage of the valley.
-    pub fn steps(&self) -> Steps {
-        if self.rules.iter().any(|rule| rule.take == Take::Silence) { Steps::Fine } else { Steps::Coarse }
-    }
-
-    /// A notice for each gauge that they call by an earlier name.
-    pub fn renamed(&self, roster: &Roster) -> BTreeSet<String> {
-        let notice = |(id, name): (&SensorId, &String)| {
-            let new = &roster.sensor(*id).filter(|it| it.name != *name)?.name;
-            Some(format!(
-                "gauge {id}, which the rules call `{name}`, is now called `{new}`: they go on watching it"
-            ))
-        };
-        self.rules.iter().flat_map(|rule| &rule.gauges).filter_map(notice).collect()
-    }
 }
 
 impl Rule {

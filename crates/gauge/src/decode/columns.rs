@@ -9,11 +9,10 @@ use serde::Deserialize;
 use tidewatch_proof::redact::quoted;
 use tidewatch_proof::{Kind, Reading};
 
-use super::cells::width;
-use crate::decode::declaration::{FIELDS_MAX, Field, Role, Selector, Texts};
-use crate::decode::row::ONE_OF_A_KIND;
-use crate::decode::time::offset_in;
-use crate::decode::unit::{bare_name, stated_in};
+use super::field::{FIELDS_MAX, Field, ONE_OF_A_KIND, Role, Selector};
+use super::texts::Texts;
+use super::time::offset_in;
+use super::unit::{bare_name, stated_in};
 
 /// No known unit is longer. It bounds the decoder's state.
 const UNIT_BYTES_MAX: usize = 13;
@@ -108,7 +107,7 @@ impl Columns {
         }
     }
 
-    pub(in crate::decode) fn has(&self, role: Role) -> bool {
+    pub(super) fn has(&self, role: Role) -> bool {
         self.read.iter().any(|column| column.role == role)
     }
 
@@ -176,4 +175,9 @@ impl TryFrom<Texts> for Columns {
     fn try_from(names: Texts) -> Result<Self, String> {
         names.0.join(",").parse()
     }
+}
+
+/// How many there are, without the empty ones that a spreadsheet adds at the end.
+pub(super) fn width(cells: &[Cow<'_, str>]) -> usize {
+    cells.iter().rposition(|cell| !cell.is_empty()).map_or(0, |last| last + 1)
 }
