@@ -1,4 +1,4 @@
-//! What one machine witnessed of a drill, small enough to carry to wherever the drill is judged.
+//! What one machine saw of a drill, small enough to carry to wherever the drill is judged.
 //!
 //! Signatures and Merkle paths are checked where they are seen, and stay there. What travels is
 //! the outcome of those checks, and the times that only make sense once all machines are together.

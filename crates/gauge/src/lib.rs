@@ -8,6 +8,7 @@ mod annex;
 mod arrival;
 mod blocking;
 mod config;
+mod confirmations;
 pub mod decode;
 mod delivery;
 mod dry_run;
@@ -24,7 +25,6 @@ mod run;
 mod settings;
 mod source;
 mod spool;
-mod witnesses;
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -108,7 +108,7 @@ pub struct Gauge {
     /// Since when the next row to hand in cannot be read.
     unreadable_since: Option<Instant>,
     inquiry: Inquiry,
-    witnesses: witnesses::Witnesses,
+    confirmations: confirmations::Confirmations,
     /// The last receipt's, until the next work on the spool writes it.
     unkept_seal: Option<Seal>,
     /// The last restore of which the spool has been told.
@@ -151,7 +151,7 @@ impl Gauge {
             asking: Arc::default(),
             unreadable_since: None,
             inquiry: Inquiry::default(),
-            witnesses: Default::default(),
+            confirmations: Default::default(),
             unkept_seal: None,
             restored_at: 0,
             tell: Box::new(tell),

@@ -100,13 +100,13 @@ impl Gauge {
         loop {
             if asking.is_none() {
                 self.mind_restores().await?;
-                self.mind_witnesses();
+                self.mind_confirmations();
                 self.hand_in().await?;
                 self.inquire(!inlet.is_open, is_held_up);
             }
             let is_drained = asking.is_none() && self.counts.waiting == 0;
             let is_idle = is_drained && inlet.no_room.is_none();
-            if is_idle && !inlet.is_open && self.inquiry.is_settled() && !self.witnesses.are_awaited() {
+            if is_idle && !inlet.is_open && self.inquiry.is_settled() && !self.confirmations.are_awaited() {
                 return inlet.refusal.take().map_or(Ok(()), |why| Err(Error::Source(why)));
             }
             // Outcomes are left while a reading waits for a new number, which no later row may take.
@@ -133,7 +133,7 @@ impl Gauge {
                         Err(_) => {}
                     }
                 }
-                () = self.witnesses.answer() => self.tell_of_witnesses(),
+                () = self.confirmations.answer() => self.tell_of_confirmations(),
                 answer = self.inquiry.answer() => self.take_answer(answer, !inlet.is_open).await?,
                 () = sleep_until(retry_at), if !is_idle => {
                     retry_at = Instant::now() + RETRY_PERIOD;

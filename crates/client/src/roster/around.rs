@@ -1,6 +1,6 @@
 //! Making sure, at a reader's start, that its roster has not been replaced.
 //!
-//! Whoever has a quorum of retired keys can forge all that is signed. So only the roster's addresses bear witness, and a forger
+//! Whoever has a quorum of retired keys can forge all that is signed. So only the roster's addresses can confirm it, and a forger
 //! must hold a quorum of those too, or keep all the others silent.
 
 use std::sync::atomic::Ordering::SeqCst;
@@ -94,15 +94,15 @@ impl Reader {
                 Some(((word, tried == 0), (word != Verdict::Current).then_some(tried + 1)))
             }))
         };
-        let (mut words, mut witnesses, mut settled) =
+        let (mut words, mut confirmations, mut settled) =
             (stream::select_all(sample.iter().copied().map(tries)), 0, 0);
         while let Some((word, is_first)) = words.next().await {
-            witnesses += usize::from(word == Verdict::Current);
+            confirmations += usize::from(word == Verdict::Current);
             settled += usize::from(is_first && word != Verdict::Awaited);
             let verdict = match word {
                 _ if *told.borrow() == Verdict::Closed => continue,
                 Verdict::Closed => word,
-                _ if witnesses >= quorum => Verdict::Current,
+                _ if confirmations >= quorum => Verdict::Current,
                 _ if settled == sample.len() => Verdict::Unshown,
                 _ => continue,
             };

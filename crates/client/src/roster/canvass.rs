@@ -1,4 +1,4 @@
-//! Whom to ask, and how many at once, until enough nodes have borne witness.
+//! Whom to ask, and how many at once, until enough nodes have confirmed the roster.
 
 use std::iter::successors;
 use std::time::Duration;
@@ -13,7 +13,7 @@ pub(super) const SAMPLE: usize = 16;
 /// The first pause before those that have failed are asked again, and the longest.
 const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
 /// A third of the nodes may be silent, so with 1.5 the requests that get answers would die out about half the time.
-const REQUESTS_PER_WITNESS: f32 = 1.625;
+const REQUESTS_PER_CONFIRMATION: f32 = 1.625;
 
 pub(super) fn quorum_of(nodes: usize, params: Params) -> usize {
     Params { nodes, ..params }.quorum()
@@ -43,9 +43,9 @@ where
             let Some((place, word)) = words.next().await else { break };
             let Some(agrees) = word else { return std::future::pending().await };
             has_agreed[place] = agrees;
-            credit += if agrees { REQUESTS_PER_WITNESS } else { 0.0 };
-            let witnesses = |size| has_agreed[..size].iter().filter(|it| **it).count();
-            if sizes().any(|size| witnesses(size) >= quorum_of(size, params)) {
+            credit += if agrees { REQUESTS_PER_CONFIRMATION } else { 0.0 };
+            let confirmations = |size| has_agreed[..size].iter().filter(|it| **it).count();
+            if sizes().any(|size| confirmations(size) >= quorum_of(size, params)) {
                 return;
             }
         }
@@ -103,7 +103,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn one_witness_too_few_in_each_sample_is_never_enough() {
+    async fn one_confirmation_too_few_in_each_sample_is_never_enough() {
         // Ten of the first 16, 21 of the first 32, and 26 of all 40.
         let is_alive = Vec::from_iter((0..40).map(|it| matches!(it, 6..27 | 35..)));
         assert_eq!(seconds(&is_alive, Duration::ZERO, TIME_MAX).await, None);

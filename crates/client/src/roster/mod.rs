@@ -97,16 +97,16 @@ async fn next_noting(roster: &Roster, heard: Option<&watch::Sender<Heard>>) -> N
         }
         timeout(TRANSITION_TIME_MAX, http.shown_by(node, roster, claim.epoch)).await.ok()?.map(Some)
     };
-    let (mut answers, mut witnesses) = (stream::iter(nodes).map(ask).buffer_unordered(ASKED_AT_ONCE), 0);
-    while witnesses < params.quorum()
+    let (mut answers, mut confirmations) = (stream::iter(nodes).map(ask).buffer_unordered(ASKED_AT_ONCE), 0);
+    while confirmations < params.quorum()
         && let Some(answer) = answers.next().await
     {
-        witnesses += usize::from(matches!(answer, Some(None)));
+        confirmations += usize::from(matches!(answer, Some(None)));
         if let Some(next) = answer.flatten() {
             return Next::Roster(Box::new(next));
         }
     }
-    Next::Unknown { witnesses }
+    Next::Unknown { witnesses: confirmations }
 }
 
 /// Walks to the newest roster that can be had. Also returns how many of its nodes know of no later one.
@@ -114,7 +114,7 @@ pub async fn newest(mut roster: Roster) -> (Roster, usize) {
     loop {
         match next(&roster).await {
             Next::Roster(next) => roster = *next,
-            Next::Unknown { witnesses } => return (roster, witnesses),
+            Next::Unknown { witnesses: confirmations } => return (roster, confirmations),
         }
     }
 }
@@ -142,7 +142,7 @@ pub async fn newest_within(mut roster: Roster, patience: Duration) -> (Roster, C
         let is_replaced = is_closed || claimed.iter().any(|(claims, liars)| lacking(claims) > *liars);
         match next {
             Next::Roster(next) => roster = *next,
-            Next::Unknown { witnesses } if witnesses >= params.quorum() => {
+            Next::Unknown { witnesses: confirmations } if confirmations >= params.quorum() => {
                 return (roster, Currency::Current);
             }
             Next::Unknown { .. } => {

@@ -282,8 +282,8 @@ impl Bottleneck {
     }
 
     /// Whether so many peers tell of a queue that it must be true. They may stand on either side of it, so it has no known place.
-    pub(crate) fn believes(&mut self, witnesses: usize, now: Time) -> bool {
-        let is_true = witnesses > self.spare();
+    pub(crate) fn believes(&mut self, queued_peers: usize, now: Time) -> bool {
+        let is_true = queued_peers > self.spare();
         if is_true && now > self.found_at + THROTTLED_FOR {
             self.found = SharedQueue::default();
         }

@@ -103,7 +103,7 @@ impl Stamps {
     }
 
     /// How many peers tell of one.
-    pub(crate) fn witnesses(&self, now: Time) -> usize {
+    pub(crate) fn queued_peers(&self, now: Time) -> usize {
         self.heard(now).filter(|(it, _)| it.is_queued).count()
     }
 

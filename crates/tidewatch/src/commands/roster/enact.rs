@@ -96,12 +96,12 @@ impl Enactment {
             Self::Sign(sign) => sign.run(json),
             Self::Apply(apply) => block_on(apply.run(json)),
             Self::Update { roster: path } => block_on(async {
-                let (roster, witnesses, saved) = update(&path).await?;
+                let (roster, confirmations, saved) = update(&path).await?;
                 saved?;
                 let (epoch, quorum) = (roster.params().epoch, roster.params().quorum());
                 ensure!(
-                    witnesses >= quorum,
-                    "the file has roster {epoch}, which may not be the newest: {witnesses} of its nodes serve under it, and {quorum} are needed"
+                    confirmations >= quorum,
+                    "the file has roster {epoch}, which may not be the newest: {confirmations} of its nodes serve under it, and {quorum} are needed"
                 );
                 Ok(super::report(&roster, &path.roster, json)?)
             }),
@@ -249,9 +249,9 @@ fn unfinished(words: String) -> ! {
 async fn update(path: &RosterPath) -> anyhow::Result<(Roster, usize, anyhow::Result<()>)> {
     let roster = path.load()?;
     let before = roster.hash();
-    let (roster, witnesses) = roster::newest(roster).await;
+    let (roster, confirmations) = roster::newest(roster).await;
     let saved = if roster.hash() == before { Ok(()) } else { copy::extend(&path.roster, &roster) };
-    Ok((roster, witnesses, saved))
+    Ok((roster, confirmations, saved))
 }
 
 fn progress_line(&Progress { step, done, needed, copied: (copied, whole), .. }: &Progress) -> String {

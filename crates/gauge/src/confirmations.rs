@@ -8,7 +8,7 @@ use tidewatch_proof::{Seal, epoch_of};
 use crate::{Gauge, Notice};
 
 #[derive(Default)]
-pub(crate) struct Witnesses {
+pub(crate) struct Confirmations {
     asking: Option<BoxFuture<'static, ()>>,
     /// The roster's epoch at the last receipt, or that of its seal if that is earlier.
     saved_in: Option<u32>,
@@ -17,7 +17,7 @@ pub(crate) struct Witnesses {
     is_borne_out: bool,
 }
 
-impl Witnesses {
+impl Confirmations {
     pub(crate) fn are_awaited(&self) -> bool {
         self.asking.is_some()
     }
@@ -34,26 +34,28 @@ impl Gauge {
     /// Takes the seal of a new number's receipt. The first shows that the link works, so the other nodes are asked only then.
     pub(crate) fn note_saved(&mut self, seal: &Seal) {
         let (reader, epoch) = (self.reader.clone(), self.reader.roster().params().epoch);
-        if self.witnesses.saved_in.replace(epoch.min(epoch_of(seal.head.round))).is_none() {
-            self.witnesses.asking = Some(async move { _ = reader.ask_around_once().await }.boxed());
+        if self.confirmations.saved_in.replace(epoch.min(epoch_of(seal.head.round))).is_none() {
+            self.confirmations.asking = Some(async move { _ = reader.ask_around_once().await }.boxed());
         }
     }
 
-    pub(crate) fn tell_of_witnesses(&mut self) {
+    pub(crate) fn tell_of_confirmations(&mut self) {
         if !self.reader.is_shown_current() {
             (self.tell)(Notice::RosterUnshown);
         }
     }
 
     /// A receipt under a current roster shows that the true log has all the numbers up to its own.
-    pub(crate) fn mind_witnesses(&mut self) {
+    pub(crate) fn mind_confirmations(&mut self) {
         let (is_current, epoch) = (self.reader.is_shown_current(), self.reader.roster().params().epoch);
-        let Some(saved_in) = self.witnesses.saved_in.filter(|_| !self.witnesses.is_borne_out) else { return };
+        let Some(saved_in) = self.confirmations.saved_in.filter(|_| !self.confirmations.is_borne_out) else {
+            return;
+        };
         if saved_in == epoch && is_current {
-            self.witnesses.is_borne_out = true;
+            self.confirmations.is_borne_out = true;
             self.spool.lock().doubt_receipts(false);
-        } else if saved_in < epoch && self.witnesses.checked_in < epoch {
-            self.witnesses.checked_in = epoch;
+        } else if saved_in < epoch && self.confirmations.checked_in < epoch {
+            self.confirmations.checked_in = epoch;
             self.inquiry.want();
         }
     }

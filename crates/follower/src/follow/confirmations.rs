@@ -15,15 +15,15 @@ pub(super) const UNSHOWN: &str = "too few nodes answer to show that the roster i
 
 type Asking = BoxFuture<'static, ()>;
 
-pub(super) struct Witnesses {
-    /// Begins to ask. It is `None` if no witnesses are needed.
+pub(super) struct Confirmations {
+    /// Begins to ask. It is `None` if no confirmations are needed.
     ask: Option<Box<dyn Fn() -> Asking + Send + Sync>>,
     asking: Option<Asking>,
     /// A view is stale from the start.
     stale_since: Option<Instant>,
 }
 
-impl Witnesses {
+impl Confirmations {
     pub(super) fn new(reader: Option<Reader>) -> Self {
         let Some(reader) = reader else { return Self { ask: None, asking: None, stale_since: None } };
         let (is_shown, first) = (reader.is_shown_current(), reader.clone());
@@ -84,19 +84,19 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn they_are_asked_anew_only_after_a_long_absence_and_short_breaks_undo_nothing() {
-        let mut witnesses = Witnesses::asking(None, || sleep(5 * SECOND).boxed());
+        let mut confirmations = Confirmations::asking(None, || sleep(5 * SECOND).boxed());
         for (away, is_long) in [(AWAY_MAX, false), (AWAY_MAX + SECOND, true)] {
-            witnesses.note_stale();
+            confirmations.note_stale();
             sleep(away).await;
-            assert_eq!(witnesses.are_lacking(), is_long);
-            witnesses.note_fresh();
-            assert_eq!(witnesses.are_lacking(), is_long);
+            assert_eq!(confirmations.are_lacking(), is_long);
+            confirmations.note_fresh();
+            assert_eq!(confirmations.are_lacking(), is_long);
         }
         for has_ended in [false, true] {
-            witnesses.note_stale();
-            witnesses.note_fresh();
-            assert_eq!(timeout(3 * SECOND, witnesses.answer()).await.is_ok(), has_ended);
+            confirmations.note_stale();
+            confirmations.note_fresh();
+            assert_eq!(timeout(3 * SECOND, confirmations.answer()).await.is_ok(), has_ended);
         }
-        assert!(!witnesses.are_lacking());
+        assert!(!confirmations.are_lacking());
     }
 }
