@@ -92,6 +92,9 @@ func (j *judge) checkCoapTimes(e *event, request coap.Message) {
 	case "l":
 		limitMs = j.lastLimitMs(e)
 	}
+	if limitMs == 0 && j.mayBeForged(e, e.Sent...) { // The node gives its peers two round trips to confirm the roster.
+		limitMs = 2 * 2 * j.delayMs(e.From)
+	}
 	j.expectInTime(CoapInTime, e, e.At, limitMs, "answered")
 	if request.Type == coap.Confirmable && (path == "w" || path == "l") {
 		j.expectInTime(CoapInTime, e, e.Coap.FirstReplyAt, kit.If(path == "l", coapWaitMs, 0.0), "acknowledged")

@@ -61,7 +61,10 @@ func (j *judge) lastLimitMs(e *event) float64 {
 func (j *judge) mayDoubtRoster(e *event) bool {
 	rosters := 0
 	j.inSomeRoster(e, func(*proof.Edition) bool { rosters++; return false })
-	return rosters > 1 || j.mayBeOld(e) && !j.isCalm(e)
+	// Nothing is promised of time while routes are sought, or behind a backhaul that the load overfills.
+	s := span{e.From, e.At}
+	isJammed := j.anyPeriod(s, period.isUntimely) && slices.ContainsFunc(j.weathersIn(s), func(w *record.Weather) bool { return w.Reach+w.BackhaulKbit > 0 })
+	return rosters > 1 || isJammed || j.mayBeOld(e) && !j.isCalm(e)
 }
 
 // mayDoubt says whether a forgery may be refused only for now. A node that has asked its peers for limitMs truly does not know,

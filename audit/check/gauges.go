@@ -77,15 +77,18 @@ func (j *judge) checkMistreated(gauge record.Kind) {
 	j.expect(ToolKeeps, logged >= wanted && wanted > 0, nil, "the %s gauge took %d values, and the log has %d", gauge, wanted, logged)
 }
 
-// hasGapFor says whether a gap stands where this value is missing: after all lower ones, and before any higher one.
-func (j *judge) hasGapFor(gauge record.Kind, value int64) (hasGap bool) {
-	for _, r := range j.rows[j.Sensor(string(gauge))] {
-		if r.IsReading() && int64(r.Value()) > value {
-			break
+// hasGapFor says whether a gap stands where this value is missing: just after the next lower one, or just before the next higher.
+// Those are one place, unless an old spool has had the start of its backlog signed again behind the rest.
+func (j *judge) hasGapFor(gauge record.Kind, value int64) bool {
+	rows, lower, higher := j.rows[j.Sensor(string(gauge))], -1, -1
+	for at, r := range rows {
+		if own := r.Value(); r.IsReading() && int64(own) < value && (lower < 0 || own >= rows[lower].Value()) {
+			lower = at
+		} else if r.IsReading() && int64(own) > value && (higher < 0 || own < rows[higher].Value()) {
+			higher = at
 		}
-		hasGap = r.IsGap()
 	}
-	return hasGap
+	return lower >= 0 && lower+1 < len(rows) && rows[lower+1].IsGap() || higher > 0 && rows[higher-1].IsGap()
 }
 
 // intakeMs is how long `tidewatch gauge` may take to sync what it has taken from a pipe.

@@ -20,6 +20,9 @@ func placeAfter(line proof.Inclusion) int64 {
 // nextLine is the first place from this one on that holds a reading or a gap.
 func (l *finalLog) nextLine(place int64) int64 {
 	index := l.nextSigned(place / rowsPerIndex)
+	for index < l.size() && l.log[index].IsSheet() {
+		index = l.nextSigned(index + 1)
+	}
 	return max(place, index*rowsPerIndex+kit.If[int64](index < l.size() && l.log[index].IsPack(), 1, 0))
 }
 

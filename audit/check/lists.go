@@ -36,7 +36,7 @@ func (j *judge) checkList(e *event) {
 	j.expect(NotOld, a.Size >= j.current(e) || isClosed, e, "a list from a log of %d, where %d had been saved before the request", a.Size, j.current(e))
 }
 
-// newestOfEach gives every sensor's last entry, or the reading that is listed in its place if only backfilled ones follow that, with any gaps among them.
+// newestOfEach gives every sensor's last entry, or the reading that is listed in its place if only backfilled or imported ones follow that, with any gaps among them.
 // A sensor whose last entry was dropped may be left out.
 func (j *judge) newestOfEach(a *record.Answer) (rows []row) {
 	listed := map[int]record.ListedReading{}
@@ -50,7 +50,7 @@ func (j *judge) newestOfEach(a *record.Answer) (rows []row) {
 		for place, r := range slices.Backward(own) {
 			if !isListed && r.index < j.dropped {
 				break
-			} else if r.IsGap() && place == len(own)-1 || r.IsReading() && r.TimeMs() >= listed[sensor].Reading.TimeMs {
+			} else if r.IsGap() && place == len(own)-1 || r.IsReading() && !r.IsImport() && r.TimeMs() >= listed[sensor].Reading.TimeMs {
 				rows = append(rows, r)
 				break
 			}

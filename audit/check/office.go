@@ -18,9 +18,6 @@ func (j *judge) checkOffice() {
 	for _, e := range j.all(record.History, record.Evidence) {
 		j.checkInquiry(e)
 	}
-	for _, e := range j.all(record.FalseEvidence) {
-		j.expect(TrueHistory, e.Code == 1, nil, "verify ends with %d for evidence that has %s", e.Code, e.Text)
-	}
 }
 
 // checkPacker wants the log to have just the rows of the logger's file, in their order and with their dates.

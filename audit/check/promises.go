@@ -53,13 +53,19 @@ const (
 	TrueArchive  Check = "true-archive"
 	KeepsHistory Check = "keeps-history"
 	MarksUnsaved Check = "marks-unsaved"
+	SameRules    Check = "same-rules"
+	TrueStates   Check = "true-states"
+	TrueMinutes  Check = "true-minutes"
+	TrueSeries   Check = "true-series"
+	PostsAll     Check = "posts-all"
+	FeedsOnce    Check = "feeds-once"
 )
 
 var timeless = []Check{
 	Certified, Durable, ReachesAll, OneOrder, OnePayload, SensorOrder, NoForgery, TrueMarks, TrueTime, TrueChanges, NeedsQuorum, Drains, NeverBack,
 	CatchesUp, Fenced, NotStale, TrulyFresh, NoFalseLoss, NoFalseBan, SealSynced, EchoSynced, StaysUp, Bounded, WellFormed,
 	Idempotent, TrueRefusals, TellsOnce, SaysLag, TrueReads, TrueLists, CoapStale, CoapTrimmed, GaugeKeeps, FollowsAll, GateSafe,
-	WholeBacklog, LightFollows, TrueHistory, TrueArchive, KeepsHistory, MarksUnsaved,
+	WholeBacklog, LightFollows, TrueHistory, TrueArchive, KeepsHistory, MarksUnsaved, SameRules, TrueStates, TrueMinutes, TrueSeries, PostsAll, FeedsOnce,
 }
 
 // An untimed run leaves these out.

@@ -13,6 +13,9 @@ func (j *judge) checkTools() {
 	for _, e := range j.all(record.Checked, record.Doubted) {
 		j.expect(TrueTools, slices.Contains(j.exitCodes(e), e.Code), e, "exit code %d: %s", e.Code, e.Failure)
 	}
+	for _, e := range j.all(record.FalseEvidence) {
+		j.expect(TrueHistory, e.Code == 1, nil, "verify ends with %d for evidence that has %s", e.Code, e.Text)
+	}
 	if !j.Liars {
 		return
 	}
@@ -43,7 +46,7 @@ func (j *judge) checkTools() {
 // isEasy says whether a quorum was up, and within the tools' reach, for a span and the 10 s before it.
 func (j *judge) isEasy(s span) bool {
 	wider := span{s.from - 10000, s.to}
-	killed := kit.Filter(j.Nodes(), func(node int) bool { // A blackout's stage begins only once all are dead.
+	killed := kit.Filter(kit.If(j.Changes, j.Processes(), j.Nodes()), func(node int) bool { // A blackout's stage begins only once all are dead.
 		return slices.ContainsFunc(j.history[node], func(h *event) bool { return h.Kind == record.Kill && span{s.to - slackMs, s.to}.holds(h.At) })
 	})
 	return s.from > j.periods[0].from && len(killed) < j.Quorum() && !j.anyPeriod(wider, period.isUntimely) &&

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 
 	"tidewatch/audit/kit"
@@ -35,6 +36,9 @@ type Clients struct {
 	loner   *gauge
 	watcher *http.Client
 
+	revocations chan func() // for the meddler to run
+	overheard   sync.Map    // the digests of the proposals that were approved with the project's command
+
 	isBalancing    atomic.Bool
 	isLoading      atomic.Bool
 	stage          atomic.Int64 // rises whenever gauges should choose a new node
@@ -49,7 +53,7 @@ type Clients struct {
 
 // New makes clients that do nothing yet.
 func New(setup *record.Setup, target Target, network proof.Hex, keys []ed25519.PrivateKey, out *record.Record) *Clients {
-	c := &Clients{Setup: setup, Target: target, record: out, network: network, keys: keys}
+	c := &Clients{Setup: setup, Target: target, record: out, network: network, keys: keys, revocations: make(chan func())}
 	c.lastSaves, c.newestReceipts = make([]atomic.Int64, len(c.Processes())), make(chan proof.Inclusion)
 	c.watcher, c.loner = c.connect(9003), &gauge{Clients: c, sensor: record.Loner, key: keys[record.Loner]}
 	return c
@@ -76,6 +80,9 @@ func (c *Clients) Start() {
 	go c.chase()
 	if c.Changes {
 		go c.cheat(c.Sensor("stolen")) // Its thief goes on whatever becomes of its key.
+	}
+	if c.Duty {
+		go c.meddle()
 	}
 	for i := range c.Seldom(record.FirstCheat-record.FirstOdd, 2) {
 		go c.beOdd(record.FirstOdd + i)

@@ -37,8 +37,9 @@ type gauge struct {
 
 // sample is a true measurement, in thousandths. A logger may report it many times.
 type sample struct {
-	timeMs int64
-	value  int32
+	timeMs   int64
+	value    int32
+	isImport bool
 }
 
 func (c *Clients) startGauges() {
@@ -62,6 +63,21 @@ func (c *Clients) startGauges() {
 	for i, logger := range kit.If(c.Field, record.Loggers, nil) {
 		add(c.Sensor(logger.Name), logger.Kind, script(c.Dice(30000+i), logger))
 	}
+	for i, name := range kit.If(c.Duty, record.Watched, nil) {
+		add(c.Sensor(name), proof.Level, withImports(c.Dice(31000+i)))
+	}
+}
+
+// withImports is a river that floods. Some readings are followed by an import of the opposite level, which is dated as late as can be.
+func withImports(dice *rand.Rand) func() []sample {
+	measure := river(dice, true)
+	return func() []sample {
+		samples := measure()
+		if live := samples[0]; dice.IntN(4) == 0 {
+			samples = append(samples, sample{live.timeMs + 1, kit.If[int32](live.value > record.FloodLevel, 100, 9000), true})
+		}
+		return samples
+	}
 }
 
 // river gives a level that wanders. If it floods, it also changes sides of the rules' threshold every few seconds.
@@ -73,7 +89,7 @@ func river(dice *rand.Rand, floods bool) func() []sample {
 			value, turn = kit.If[int32](value < record.FloodLevel, 5000, calmLevel), record.Now()+3000+12000*dice.Float64()
 		}
 		timeMs = max(timeMs+1, int64(record.Now())) // Equal dates would delay the end of an alert.
-		return []sample{{timeMs, value}}
+		return []sample{{timeMs: timeMs, value: value}}
 	}
 }
 
@@ -84,7 +100,7 @@ func script(dice *rand.Rand, logger record.Logger) func() []sample {
 	var last sample
 	isFlood, turn := false, record.Now()+15000
 	measure := func(agoMs int64) sample {
-		last = sample{int64(record.Now()) - agoMs, logger.Next(isFlood, last.value)}
+		last = sample{timeMs: int64(record.Now()) - agoMs, value: logger.Next(isFlood, last.value)}
 		history = append(history, last)
 		return last
 	}
@@ -118,7 +134,8 @@ func (g *gauge) report(due float64) {
 func (g *gauge) store(event record.Event, kind byte, s sample) proof.Entry {
 	g.lock.Lock()
 	defer g.lock.Unlock()
-	entry := proof.Sign(g.key, g.network, proof.Reading(g.sensor, g.before+uint64(len(g.entries)+1), s.timeMs, kind, s.value))
+	payload := proof.Reading(g.sensor, g.before+uint64(len(g.entries)+1), s.timeMs, kind, s.value)
+	entry := proof.Sign(g.key, g.network, kit.If(s.isImport, proof.Import(payload), payload))
 	event.Kind, event.Sent = record.Due, []proof.Entry{entry}
 	g.record.Add(event)
 	g.lastDue.Store(int64(record.Now()))
@@ -214,7 +231,7 @@ func (c *Clients) LoneAmongForgeries(p int) {
 }
 
 func (g *gauge) signLone() proof.Entry {
-	return g.store(record.Event{From: record.Now(), Text: "lone"}, proof.Level, sample{int64(record.Now()), calmLevel})
+	return g.store(record.Event{From: record.Now(), Text: "lone"}, proof.Level, sample{timeMs: int64(record.Now()), value: calmLevel})
 }
 
 func (g *gauge) insist(p int, entry proof.Entry) bool {

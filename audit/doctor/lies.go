@@ -23,6 +23,7 @@ var lies = map[string][]lie{
 	"retention": aboutRetention,
 	"clocks":    aboutClocks,
 	"rumours":   aboutRumours,
+	"duty":      onDuty,
 	"mistakes":  aboutMistakes,
 }
 

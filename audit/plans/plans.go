@@ -49,6 +49,7 @@ var All = map[string]Plan{
 	"clocks":      {steps: (*Run).clocks, Setup: record.Setup{Load: record.Busy, Office: true, Skews: true}},
 	"retention":   {steps: (*Run).retention, Setup: retaining},
 	"years":       {steps: (*Run).years, Setup: retaining, HasTwins: true},
+	"duty":        {steps: (*Run).duty, Setup: record.Setup{Load: record.Busy, Duty: true, Changes: true}},
 	"mistakes":    {steps: (*Run).mistakes, Setup: resting},
 }
 

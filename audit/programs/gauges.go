@@ -66,6 +66,7 @@ func (p *Programs) mistreat(kind record.Kind, dice *rand.Rand, gauge func(*rand.
 func (p *Programs) feed(kind record.Kind, dice *rand.Rand, gauge func(*rand.Rand) *exec.Cmd, value int64) int64 {
 	disk := p.newDisk(string(kind))
 	out, in, err := os.Pipe()
+	before := value
 	for kills := dice.IntN(3); ; kills-- {
 		kit.Check(err)
 		command := disk.mount(gauge(dice))
@@ -84,10 +85,14 @@ func (p *Programs) feed(kind record.Kind, dice *rand.Rand, gauge func(*rand.Rand
 		}
 		if running.stop(syscall.SIGKILL); dice.IntN(2) == 0 {
 			in.Close()
-			left := bytes.Count(kit.Must(io.ReadAll(out)), []byte("\n"))
-			p.Record.Add(record.Event{Kind: record.Spilt, Text: string(kind), Value: value, Count: int64(left)})
+			rows := kit.Must(io.ReadAll(out))
+			left := int64(bytes.Count(rows, []byte("\n")))
 			out.Close()
-			out, in, err = os.Pipe()
+			if out, in, err = os.Pipe(); left == value-before {
+				in.Write(rows) // The gauge may not have run at all since it ended well, and so cannot know of a loss.
+			} else {
+				p.Record.Add(record.Event{Kind: record.Spilt, Text: string(kind), Value: value, Count: left})
+			}
 			disk.cutPower(dice)
 		}
 	}

@@ -58,7 +58,7 @@ func (p *Programs) inquire() {
 		kind := kit.Pick(dice, record.History, record.Evidence)
 		event, printed := p.call(kind, append(kit.If(kind == record.History, []string{"history", "--json"}, []string{"evidence"}), question...)...)
 		if kind == record.Evidence && len(printed) > 0 {
-			p.forgeEvidence(dice, printed)
+			p.forgeEvidence(dice, printed, entryInEvidence)
 			verify := p.command("verify", "--json", "--offline")
 			verify.Stdin = bytes.NewReader(printed)
 			printed, _ = verify.Output()
@@ -69,11 +69,16 @@ func (p *Programs) inquire() {
 	}
 }
 
-var entryInEvidence = regexp.MustCompile(`\{\s*"index":\s*\d+,\s*"time":\s*\d+,\s*"entry":\s*"\w+"\s*\},`)
+var entryInEvidence, sheetInEvidence = inEvidence(""), inEvidence("06")
+
+// inEvidence finds the entries that begin with some hex.
+func inEvidence(start string) *regexp.Regexp {
+	return regexp.MustCompile(`\{\s*"index":\s*\d+,\s*"time":\s*\d+,\s*"entry":\s*"` + start + `\w+"\s*\},`)
+}
 
 // forgeEvidence leaves one entry out, repeats it, or changes its index, its time or its bytes.
-func (p *Programs) forgeEvidence(dice *rand.Rand, text []byte) {
-	places := entryInEvidence.FindAllIndex(text, -1)
+func (p *Programs) forgeEvidence(dice *rand.Rand, text []byte, which *regexp.Regexp) {
+	places := which.FindAllIndex(text, -1)
 	if places == nil {
 		return
 	}

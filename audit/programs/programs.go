@@ -24,8 +24,9 @@ type Programs struct {
 	*clients.Clients
 	*valley.Site
 
-	IsFlooded atomic.Bool  // the river at the packer
-	Archiving sync.RWMutex // Each copier holds it for reading, so a plan can keep them all stopped.
+	IsFlooded   atomic.Bool  // the river at the packer
+	AreEnrolled atomic.Bool  // the officers on duty
+	Archiving   sync.RWMutex // Each copier holds it for reading, so a plan can keep them all stopped.
 
 	writers, readers sync.WaitGroup
 	isStopping       atomic.Bool
@@ -46,6 +47,9 @@ func (p *Programs) Start() {
 	if p.Office {
 		p.startOffice()
 	}
+	if p.Duty {
+		p.startDuty()
+	}
 	p.writers.Go(p.runGauge)
 	p.readers.Go(p.runFollower)
 	go p.askGate(9012, record.Gate, levelRules, "--state", "valley/state")
@@ -57,6 +61,9 @@ func (p *Programs) Finish() {
 	p.isStopping.Store(true)
 	p.readers.Wait()
 	p.recordDocuments()
+	if p.Duty {
+		p.endDuty()
+	}
 }
 
 func (p *Programs) command(arguments ...string) *exec.Cmd {

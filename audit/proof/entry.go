@@ -3,6 +3,7 @@ package proof
 import (
 	"bytes"
 	"crypto/ed25519"
+	"math"
 	"strings"
 
 	"github.com/hdevalence/ed25519consensus"
@@ -17,6 +18,9 @@ const authority, Ledger = 1 << 20, 1<<20 + 1
 // Kinds of measurement.
 const Level, Rain = 1, 2
 
+// importWord is the last measurement of an import.
+const importWord = "\x00\x80IMPT"
+
 // No entry is shorter than a gap.
 const gapBytes = 21 + ed25519.SignatureSize
 
@@ -30,6 +34,11 @@ func (e *Entry) UnmarshalText(text []byte) error { return (*Hex)(e).UnmarshalTex
 func Reading(sensor int, number uint64, timeMs int64, kind byte, value int32) []byte {
 	const count, exponent = 1, 0xfd
 	return Pack(byte(readingKind), uint32(sensor), number, timeMs, []byte{count, kind, exponent}, value)
+}
+
+// Import marks the payload of one measurement as an old record.
+func Import(reading []byte) []byte {
+	return Pack(reading[:21], byte(2), reading[22:], []byte(importWord))
 }
 
 // Gap is the payload that gives up some numbers.
@@ -86,7 +95,7 @@ func (e Entry) Key() uint64 {
 func (e Entry) TimeMs() int64 { return int64(little.Uint64(e.at(13))) }
 
 // IsImport says whether a reading ends in its sensor's word that it is an old record.
-func (e Entry) IsImport() bool { return strings.HasSuffix(e.Payload(), "\x00\x80IMPT") }
+func (e Entry) IsImport() bool { return strings.HasSuffix(e.Payload(), importWord) }
 
 // Measurements is how many a reading has, without an import's word.
 func (e Entry) Measurements() int {
@@ -98,6 +107,11 @@ func (e Entry) Measurements() int {
 
 // Value is that of a reading's first measurement.
 func (e Entry) Value() int32 { return int32(little.Uint32(e.at(24))) }
+
+// Millionths is that value in millionths of its unit.
+func (e Entry) Millionths() int64 {
+	return int64(e.Value()) * int64(math.Pow10(6+int(int8(e.at(23)[0]))))
+}
 
 // Payload is a sensor's entry without its signature. It is a string, so that it can be a key.
 func (e Entry) Payload() string { return string(e[:max(0, len(e)-ed25519.SignatureSize)]) }

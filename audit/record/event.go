@@ -127,6 +127,22 @@ const (
 	Exported        Kind = "exported"          // what `archive export` printed
 )
 
+// The same, of a night's duty.
+const (
+	Whole      Kind = "whole"      // a follower of the log's rules that reads all and is never stopped, or its State
+	Sparse     Kind = "sparse"     // the same, but light
+	Restless   Kind = "restless"   // one that keeps being killed, and has a webhook
+	Latecomer  Kind = "latecomer"  // one that starts at index 0 once the load has stopped
+	Registers  Kind = "registers"  // Bytes are what a PLC read from the whole follower
+	Posted     Kind = "posted"     // the webhook's receiver took the document of the rule Text at the index Value
+	Stated     Kind = "stated"     // an officer's command for the reason Text ended with Code, and printed Minutes
+	Standing   Kind = "standing"   // the Minutes of `officer status`
+	Transcript Kind = "transcript" // those of `officer log`, or of evidence as `verify` printed it
+	Series     Kind = "series"     // Bytes are the watched gauges' highest levels in steps of Count ms, and raw ones if IsMarked
+	Feed       Kind = "feed"       // the follower that fills a database
+	Fed        Kind = "fed"        // Bytes are that database's rows
+)
+
 // Earlier marks the start of the program that an upgrade begins with.
 const Earlier = "earlier"
 
@@ -164,6 +180,8 @@ type Event struct {
 	Stage   *Stage   `json:",omitzero"`
 	Weather *Weather `json:",omitzero"`
 	Inquiry *Inquiry `json:",omitzero"`
+	State   *State   `json:",omitzero"`
+	Minutes *Minutes `json:",omitzero"`
 	Usage   *Usage   `json:",omitzero"`
 }
 

@@ -15,7 +15,7 @@ var LevelRules = map[string][]int{"r0": {0}, "r1": {1}, "r2": {2}, "two": {0, 1,
 const PackerRule = "packer"
 
 // Followers are those that write documents, in the order by which events count them.
-var Followers = []Kind{Follower, Steady, Light, Unsealed}
+var Followers = []Kind{Follower, Steady, Light, Unsealed, Whole, Sparse, Restless, Latecomer}
 
 // Logger has a sensor and a rule of its own, and measures twice a second. Its values are in thousandths.
 type Logger struct {

@@ -52,6 +52,7 @@ type Setup struct {
 	Field    bool // there are loggers and brokers
 	Liars    bool // f nodes have fronts that lie to the project's programs
 	Office   bool // there are packs, light and unsealed followers, histories and an archive
+	Duty     bool // there are officers, followers of their rules, and outlets
 	Changes  bool // the roster changes
 	Retains  bool // nodes drop what two archives hold
 	Skews    bool // the plan sets the nodes' clocks
@@ -101,6 +102,9 @@ func (s *Setup) named() (names []string) {
 		}
 		names = append(names, Subscribers...)
 	}
+	if s.Duty {
+		names = slices.Concat(names, Watched, Stolen)
+	}
 	if s.Changes {
 		names = append(names, "stolen")
 	}
@@ -113,7 +117,7 @@ func (s *Setup) named() (names []string) {
 // Sensors is how many the first roster has.
 func (s *Setup) Sensors() int { return FirstHonest + s.Gauges + len(s.named()) }
 
-// Sensor is that of a logger, a subscriber, a tool or the stolen gauge.
+// Sensor is that of a logger, a subscriber, a tool, a watched gauge or a stolen key.
 func (s *Setup) Sensor(name string) int {
 	return FirstHonest + s.Gauges + slices.Index(s.named(), name)
 }
@@ -121,7 +125,7 @@ func (s *Setup) Sensor(name string) int {
 // SignsUnseen says whether one of the project's programs signs for the sensor, so that the record lacks its entries.
 func (s *Setup) SignsUnseen(sensor int) bool {
 	count := kit.If(s.Field, len(Subscribers), 0) + kit.If(s.Office, 1, 0) + kit.If(s.Liars, len(Tools), 0)
-	return sensor == SpooledSensor || sensor >= s.Sensors()-count && sensor < s.Sensors()
+	return sensor == SpooledSensor || sensor >= s.Sensors()-count && sensor < s.Sensors()+kit.If(s.Duty, len(OnDuty), 0)
 }
 
 // SiteOf numbers a node's site, from upstream.

@@ -110,6 +110,9 @@ func (v *Valley) GaugesPart(path string, first int, keys ...ed25519.PrivateKey) 
 	var text []byte
 	for i, key := range keys {
 		text = fmt.Appendf(text, "[[sensor]]\nkey = \"%x\"\nname = \"g%d\"\nkm = %[2]d.0\n", key.Public(), first+i)
+		if v.Duty && slices.ContainsFunc(record.Stolen, func(name string) bool { return v.Sensor(name) == first+i }) {
+			text = append(text, "officer = true\nallowance = 36000\n"...)
+		}
 	}
 	kit.Check(os.WriteFile(v.File(path), text, 0o644))
 	return v.File(path)
