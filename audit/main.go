@@ -43,7 +43,7 @@ func main() {
 func run(flags *flag.FlagSet, arguments []string) error {
 	site := &valley.Site{Record: new(record.Record)}
 	flags.StringVar(&site.Program, "tidewatch", "tidewatch", "the program to check")
-	flags.StringVar(&site.Earlier, "earlier", "", "the whole path of the program that the plans upgrade and years begin with")
+	flags.StringVar(&site.Earlier, "earlier", "", "the whole path of the program that the plans upgrade, changeover and years begin with")
 	flags.StringVar(&site.Settings, "settings", "", "more options for 'roster assemble', such as --lanes=1")
 	var (
 		name      = flags.String("plan", "outages", strings.Join(slices.Sorted(maps.Keys(plans.All)), ", "))
@@ -72,7 +72,7 @@ func run(flags *flag.FlagSet, arguments []string) error {
 	case *sites < 0 || *sites > *nodes:
 		return errors.New("a valley has no more sites than nodes")
 	case plan.Upgrade && site.Earlier == "":
-		return errors.New("the plan upgrade needs -earlier")
+		return errors.New("the plans upgrade and changeover need -earlier")
 	case *doctoring && !doctor.HasLies(*name):
 		return fmt.Errorf("no lies are planted in the plan %s", *name)
 	case *office && (plan.Rests() || plan.Forks):

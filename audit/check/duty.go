@@ -145,7 +145,7 @@ func (d *duty) checkMinutes(e *event) {
 // isTold says whether the log has that statement, with that effect. The documents give no word for having none.
 func (m minutes) isTold(said record.Said) bool {
 	return slices.ContainsFunc(m, func(s *statement) bool {
-		hasEffect := slices.Contains([]string{"proposed", "enacts", "holds"}, said.Effect)
+		hasEffect := slices.Contains([]string{"proposed", "enacts", "withdraws", "holds"}, said.Effect)
 		return s.index == said.Index && s.officer == said.Sensor && s.effect == kit.If(hasEffect, said.Effect, "")
 	})
 }

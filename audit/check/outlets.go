@@ -34,14 +34,20 @@ func (d *duty) checkRegisters() {
 	d.expect(GateSafe, clears > 0, nil, "no register ever said clear")
 }
 
-// checkPosts wants every document of the restless follower to have been posted, and each rule's first in their order.
+// checkPosts wants every document of the restless follower to have been posted, and first in the order in which the whole one had them.
+// That is not the order of their indices, since new rules can alert at an earlier reading. Receivers drop repeats, so no identifier may serve twice.
 func (d *duty) checkPosts() {
-	posted := map[string][]int64{}
+	announced, posted, places := map[string][]int64{}, map[string][]int64{}, map[string]int{}
+	for _, e := range d.all(record.Announced) {
+		d.expect(PostsAll, !slices.Contains(announced[e.Text], e.Value), e, "a second document has the identifier of index %d", e.Value)
+		announced[e.Text] = append(announced[e.Text], e.Value)
+	}
 	for _, e := range d.all(record.Posted) {
-		if own := posted[e.Text]; !slices.Contains(own, e.Value) {
-			d.expect(PostsAll, own == nil || own[len(own)-1] < e.Value, e, "index %d came after %v", e.Value, own[max(0, len(own)-1):])
-			posted[e.Text] = append(own, e.Value)
+		if place := slices.Index(announced[e.Text], e.Value); place >= 0 && !slices.Contains(posted[e.Text], e.Value) {
+			d.expect(PostsAll, place >= places[e.Text], e, "index %d came after %d", e.Value, announced[e.Text][places[e.Text]])
+			places[e.Text] = place
 		}
+		posted[e.Text] = append(posted[e.Text], e.Value)
 	}
 	documents := kit.Filter(d.documentsOf(record.Restless), func(e *event) bool { return e.Value < d.savedEnd() })
 	for _, e := range documents {

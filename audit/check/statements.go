@@ -110,7 +110,7 @@ func (s *statement) takeEffect(roster *proof.Edition) {
 		s.waiting, s.effect = append(s.waiting, s), "proposed"
 	case s.Act == "withdrawal" && named != nil && named.officer == s.officer:
 		end(func(p *statement) bool { return p == named })
-		s.effect = "holds"
+		s.effect = "withdraws"
 	case s.Act == "approval" && named != nil && named.officer != s.officer && roster.Knows(named.officer):
 		end(func(p *statement) bool { return p == named || p.Act == "rules" && named.Act == "rules" })
 		if s.effect = "enacts"; named.Act == "rules" {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewatch/audit/check"
+	"tidewatch/audit/kit"
 	"tidewatch/audit/record"
 )
 
@@ -57,6 +58,11 @@ func switchesLate(events []event) []event {
 	return first(both(stateOf(record.Sparse), func(e *event) bool { return e.State.Version > 1 }), func(e *event) { e.State.Version-- })(events)
 }
 
+func reversesPosts(events []event) []event {
+	posts := kit.Filter(events, func(e event) bool { return e.Kind == record.Posted })
+	return every(is(record.Posted), func(e *event) { e.Text, e.Value, posts = posts[0].Text, posts[0].Value, posts[1:] })(events)
+}
+
 var onDuty = []lie{
 	{check.SameRules, "a follower switches late", switchesLate},
 	{check.TrueStates, "a suspension gives clear", every(stateOf(record.Whole), suspendedAreClear)},
@@ -74,7 +80,8 @@ var onDuty = []lie{
 	{check.TrueHistory, "verify passes a forged sheet", last(is(record.FalseEvidence), code(0))},
 
 	{check.PostsAll, "a rule's documents are never posted", every(named(record.Posted, "most"), vanishes)},
-	{check.PostsAll, "they are posted backwards", every(is(record.Posted), func(e *event) { e.Value = -e.Value })},
+	{check.PostsAll, "they are posted backwards", reversesPosts},
+	{check.PostsAll, "an identifier serves twice", every(is(record.Announced), func(e *event) { e.Value = 1 })},
 	{check.FeedsOnce, "a row is stored twice", last(is(record.Fed), func(e *event) { e.Bytes = slices.Concat(e.Bytes[:bytes.IndexByte(e.Bytes, '\n')+1], e.Bytes) })},
 	{check.FeedsOnce, "the feed stops short", last(is(record.Fed), func(e *event) { e.Bytes = e.Bytes[:bytes.LastIndexByte(e.Bytes[:len(e.Bytes)/2], '\n')+1] })},
 	{check.TrueSeries, "a series ignores corrections", every(is(record.Series), func(e *event) { e.IsMarked = false })},

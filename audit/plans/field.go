@@ -51,6 +51,28 @@ func (r *Run) upgrade() {
 	case 3:
 		r.upgradeAll("all stopped and upgraded", r.Stop)
 	}
+	r.finishUpgrade()
+}
+
+// changeover upgrades the nodes with no restart, by a change of protocol. As many as `apply` can spare sleep through it, and wake as the earlier program.
+func (r *Run) changeover() {
+	const protocol = 3
+	var sleepers []int
+	r.stage("the earlier program, 20% loss", free, 12000, func() { r.SetWeather(lossy) })
+	r.stage("f / 2 authors killed", free, 3000, func() { sleepers = r.victims(r.f / 2); r.Kill(sleepers...) })
+	r.stage("the protocol changes", free, 0, func() {
+		kit.Sh("cp '%s' %s-protocol-%d", r.Program, r.Earlier, protocol)
+		r.Propose(fmt.Sprint("set-protocol ", protocol))
+		r.apply(nil, nil)
+	})
+	r.stage("the new program", resumes, 5000, nothing)
+	r.stage("the sleepers wake", timely, 3000, func() { r.Start(sleepers...); r.mended() })
+	r.NodesAreEarlier.Store(false)
+	r.finishUpgrade()
+	r.HandOutRoster()
+}
+
+func (r *Run) finishUpgrade() {
 	r.stage("the earlier gauges go on", timely, 25000, func() { r.Start(r.all...); r.mended() })
 	r.stage("gauges and gates upgraded", timely, 25000, func() { r.SetWeather(fair); r.ToolsAreEarlier.Store(false) })
 	r.blackout("blackout", fair, 1)

@@ -42,6 +42,7 @@ var All = map[string]Plan{
 	"field":       {steps: (*Run).field, Setup: record.Setup{Load: record.Busy, Field: true}},
 	"liars":       {steps: (*Run).liars, Setup: record.Setup{Load: record.Busy, Liars: true}},
 	"upgrade":     {steps: (*Run).upgrade, Setup: record.Setup{Load: record.Busy, Field: true, Upgrade: true}},
+	"changeover":  {steps: (*Run).changeover, Setup: record.Setup{Load: record.Busy, Field: true, Upgrade: true, Changes: true}},
 	"rosters":     {steps: (*Run).rosters, Setup: record.Setup{Load: record.Busy, Changes: true}},
 	"flood":       {steps: (*Run).flood, Setup: record.Setup{Load: record.Busy, Office: true}, HasTwins: true},
 	"restore":     {steps: (*Run).restore, Setup: record.Setup{Load: record.Busy, Office: true, Changes: true}},

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -126,6 +127,8 @@ func (p *Programs) launch(kind record.Kind, command *exec.Cmd) *job {
 		for line := range kit.Lines(complaints) {
 			if messages.Write(line); kind == record.Follower {
 				p.Record.Add(record.Event{Kind: record.Notice, Text: string(line)})
+			} else if match := announcement.FindSubmatch(line); match != nil && kind == record.Whole {
+				p.Record.Add(record.Event{Kind: record.Announced, Text: string(match[2]), Value: kit.Must(strconv.ParseInt(string(match[1]), 10, 64))})
 			}
 		}
 	})

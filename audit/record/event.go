@@ -134,6 +134,7 @@ const (
 	Restless   Kind = "restless"   // one that keeps being killed, and has a webhook
 	Latecomer  Kind = "latecomer"  // one that starts at index 0 once the load has stopped
 	Registers  Kind = "registers"  // Bytes are what a PLC read from the whole follower
+	Announced  Kind = "announced"  // the whole follower told of its document for the rule Text at the index Value
 	Posted     Kind = "posted"     // the webhook's receiver took the document of the rule Text at the index Value
 	Stated     Kind = "stated"     // an officer's command for the reason Text ended with Code, and printed Minutes
 	Standing   Kind = "standing"   // the Minutes of `officer status`

@@ -96,17 +96,17 @@ func (s *Setup) IsRadio(sensor int) bool {
 
 // named are the sensors that come after the honest ones.
 func (s *Setup) named() (names []string) {
+	if s.Duty {
+		names = slices.Concat(Watched, Stolen)
+	}
+	if s.Changes {
+		names = append(names, "stolen")
+	}
 	if s.Field {
 		for _, logger := range Loggers {
 			names = append(names, logger.Name)
 		}
 		names = append(names, Subscribers...)
-	}
-	if s.Duty {
-		names = slices.Concat(names, Watched, Stolen)
-	}
-	if s.Changes {
-		names = append(names, "stolen")
 	}
 	if s.Office {
 		names = append(names, PackerRule)

@@ -68,13 +68,13 @@ func (v *Valley) Propose(commands ...string) {
 
 func (v *Valley) amend(commands ...string) {
 	for _, command := range append(commands, "sign --key a.key --yes", "sign --key c.key --yes") {
-		kit.Sh("cd %s; '%s' roster %s", v.office(), v.Program, command)
+		kit.Sh("cd %s; '%s' roster %s", v.office(), v.version(&v.NodesAreEarlier), command)
 	}
 }
 
 // TryToApply runs `roster apply`, and gives an event that says how it went.
 func (v *Valley) TryToApply() record.Event {
-	event, command := record.Event{Kind: record.Applied, From: record.Now()}, exec.Command(v.Program, "roster", "apply")
+	event, command := record.Event{Kind: record.Applied, From: record.Now()}, exec.Command(v.version(&v.NodesAreEarlier), "roster", "apply")
 	command.Dir = v.office()
 	said, _ := command.CombinedOutput()
 	event.Code, event.Failure = command.ProcessState.ExitCode(), string(said)

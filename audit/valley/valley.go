@@ -61,6 +61,10 @@ func Install(setup *record.Setup, site *Site) *Valley {
 	v.members.Store(new(v.Nodes()))
 	v.connect()
 	kit.Each(v.Processes(), v.configure)
+	if v.Upgrade && v.Changes { // At a change of protocol, a node looks for the next program beside its own.
+		kit.Sh("cp '%s' %s", v.Earlier, v.File("tidewatch"))
+		v.Earlier = v.File("tidewatch")
+	}
 	v.assembleRoster()
 	kit.Each(v.Nodes(), func(node int) {
 		kit.Sh(`'%s' init --config %s/node.toml`, v.version(&v.NodesAreEarlier), v.Home(node))
