@@ -14,6 +14,11 @@
 //! and how fast. [`mesh`] forwards through peers. `tuning` holds every timer and limit. The public modules are the wire format and the rules that tools
 //! need in order to speak it.
 
+pub(crate) static TR: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TR").is_ok());
+macro_rules! tr { ($cx:expr, $($a:tt)*) => { if *crate::TR { eprintln!("T {} n{} {}", $cx.now.as_millis(), $cx.me.0, format!($($a)*)); } } }
+pub(crate) fn st(s: &wire::vote::Statement) -> String { use wire::vote::Statement::*; match s { Slots{stage,round,choices} => format!("{stage:?} r{round} {}", choices.iter().map(|(l,c)| format!("{l}:{}", c.map_or("nil".into(), |d| format!("{:02x}", borsh::to_vec(&d).unwrap()[0])))).collect::<Vec<_>>().join(" ")), Seal(h) => format!("Seal r{}", h.round), o => format!("{o:?}") } }
+
+
 mod aggregation;
 mod broadcast;
 mod clock;

@@ -16,6 +16,7 @@ impl Machine {
     /// Takes in a certificate that is news, from a peer or of this node's own making.
     pub(super) fn learn(&mut self, from: NodeId, certificate: Certificate) {
         self.agenda.press();
+        tr!(self.cx, "CERT {}", crate::st(certificate.statement()));
         if let Some(seal) = certificate.to_seal() {
             match self.contradicted_by(from, certificate.aggregate()) {
                 Some(own) => return self.on_fork(own, seal),
@@ -119,6 +120,7 @@ impl Machine {
     /// Takes in the best ticket so far for a term. Its holder shows it to everyone, since all have entries to offer.
     pub(super) fn elect(&mut self, from: NodeId, ticket: Ticket) {
         let (cx, start) = (&mut self.cx, self.dag.office(ticket.lane).start);
+        tr!(cx, "ticket l{} t{} holder {} rank {:.2} start {start}", ticket.lane, ticket.term, ticket.holder.0, ticket.rank(&cx.params));
         let message = Message::Ticket(ticket.clone());
         aggregation::forward(cx, start, &message, from, cx.params.nodes);
         if from == cx.me {

@@ -19,6 +19,7 @@ impl Machine {
     pub(super) fn enter(&mut self) {
         while let Some(round) = self.next_round() {
             self.lag.entered(round, self.cx.now);
+            { let t = &self.cx.timers; tr!(self.cx, "enter r{round} rt {} far {} voting {} author {} vertex {} split {} cert {}/{} thr {} {:?}", t.round_trip().as_millis(), t.trip.is_far(), t.voting().as_millis(), t.author_timeout().as_millis(), t.vertex_timeout().as_millis(), t.split_timeout().as_millis(), t.first_certificate_timeout().as_millis(), t.certificate_timeout().as_millis(), self.cx.is_throttled(), self.dag.slots(round).map(|s| self.dag.author(s).map_or(-1,|a| a.0 as i32)).collect::<Vec<_>>()); }
             let closed = self.dag.slots(round.saturating_sub(OVERLAP));
             let bytes =
                 closed.filter_map(|slot| self.dag.certified_vertex(slot)).map(|it| it.header().entry_bytes);
@@ -149,6 +150,7 @@ impl Machine {
             let shard_yield = self.broadcast.shard_yield() * share;
             let (vertex, coded) =
                 Vertex::build(seat, body, shard_yield.max(YIELD_MIN), &cx.params, &*cx.keys);
+            tr!(cx, "write r{} l{} {:02x} {}B", slot.round, slot.lane, borsh::to_vec(&vertex.header().digest()).unwrap()[0], vertex.header().entry_bytes);
             self.broadcast.push(cx, &vertex, coded);
             self.keep(vertex);
             self.voter
