@@ -15,6 +15,7 @@
 //! need in order to speak it.
 
 pub(crate) static TR: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TR").is_ok());
+pub(crate) fn x(c: char) -> bool { static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default()); X.contains(c) }
 macro_rules! tr { ($cx:expr, $($a:tt)*) => { if *crate::TR { eprintln!("T {} n{} {}", $cx.now.as_millis(), $cx.me.0, format!($($a)*)); } } }
 pub(crate) fn st(s: &wire::vote::Statement) -> String { use wire::vote::Statement::*; match s { Slots{stage,round,choices} => format!("{stage:?} r{round} {}", choices.iter().map(|(l,c)| format!("{l}:{}", c.map_or("nil".into(), |d| format!("{:02x}", borsh::to_vec(&d).unwrap()[0])))).collect::<Vec<_>>().join(" ")), Seal(h) => format!("Seal r{}", h.round), o => format!("{o:?}") } }
 

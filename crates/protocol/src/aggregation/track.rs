@@ -175,7 +175,7 @@ impl Track {
             cx.outbox.send_copy(aggregators.iter().copied(), &vote);
         }
         cx.outbox.send_all(aggregators, &vote);
-        if cx.has_sites() && self.attempts >= STRAY_FROM_ATTEMPT {
+        if cx.has_sites() && (self.attempts >= STRAY_FROM_ATTEMPT || crate::x('C') && cx.peers.is_shunned_at_home()) {
             let further = self.route.further_roots(self.attempts).take(self.route.roots_each());
             cx.outbox.send_all(self.first_roots(cx).into_iter().chain(further), &vote);
         }

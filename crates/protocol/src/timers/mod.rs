@@ -204,8 +204,12 @@ impl Timers {
     ///
     /// A far node that the quorum needs has each certificate first, and the tickets that follow it a round trip later.
     pub(crate) fn rival_wait(&self) -> Time {
-        let lead = if self.trip.is_far() { self.round_trip() } else { Time::ZERO };
-        lead + self.doubled(self.ticket_spread())
+        self.lead() + self.doubled(self.ticket_spread())
+    }
+
+    /// How long after a far node has a certificate it hears what the others did before they had it.
+    pub(crate) fn lead(&self) -> Time {
+        if self.trip.is_far() { self.round_trip() } else { Time::ZERO }
     }
 
     /// From a term's first round until a node shows a ticket of this rank. By then it has usually heard of any better one.
