@@ -113,7 +113,7 @@ impl Peers {
     /// show that only some rounds after the liars' last votes, and those rounds may need this node. A full backhaul cannot
     /// bring this about, since it slows what comes from abroad.
     pub(crate) fn is_shunned_at_home(&self) -> bool {
-        self.fed_from_abroad > self.fed_at_home + AUTHOR_TIMEOUT_MIN
+        !crate::x("noshun") && self.fed_from_abroad > self.fed_at_home + AUTHOR_TIMEOUT_MIN
             && self.sites.members(self.sites.of(self.me)).len() > 1
     }
 

@@ -28,7 +28,7 @@ impl Throttle {
     }
 
     pub(crate) fn on_queue(&mut self, wait: Time, now: Time) {
-        (self.until, self.wait) = (Some(now + THROTTLED_FOR), self.wait.max(wait));
+        (self.until, self.wait) = (Some(now + if crate::x("long") { THROTTLED_FOR * 3 / 2 } else if crate::x("short") { THROTTLED_FOR * 2 / 3 } else { THROTTLED_FOR }), self.wait.max(wait));
     }
 
     /// Notes that peers tell of a queue. Only they can find it to be a longer path, so this lasts little longer than their word.

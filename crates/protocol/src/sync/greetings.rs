@@ -38,7 +38,7 @@ impl Greetings {
             cursor = 0;
         }
         let (greeted_at, quickest) = Default::default();
-        Self { order, cursor, width: 0, is_crowded: false, prompt: 0, greeted_at, quickest }
+        Self { order, cursor, width: if crate::x("wide") { HELLOS_MAX } else { 0 }, is_crowded: false, prompt: 0, greeted_at, quickest }
     }
 
     pub(super) fn on_hello(&mut self, cx: &Context, from: NodeId) {
@@ -68,12 +68,12 @@ impl Greetings {
             && let Some((at, peer)) = open.next()
         {
             batch.push(peer);
-            abroad += usize::from(!cx.is_home(peer));
+            abroad += usize::from(!cx.is_home(peer) || crate::x("flat") && !cx.has_sites());
             self.cursor = at + 1;
         }
         let live = open.map(|(_, peer)| peer).filter(|&peer| cx.peers.is_live(peer, cx.now));
         batch.extend(live.take(batch.len().div_ceil(2)));
-        self.greeted_at.extend(batch.iter().filter(|&&peer| !cx.is_home(peer)).map(|&peer| (peer, cx.now)));
+        self.greeted_at.extend(batch.iter().filter(|&&peer| crate::x("home") || !cx.is_home(peer)).map(|&peer| (peer, cx.now)));
         batch
     }
 }

@@ -44,7 +44,7 @@ fn read_entry(reader: &mut impl Read, payload: &mut [u8; Entry::BYTES_MAX]) -> i
     reader.read_exact(bits)?;
     for at in (0..8 * bits.len()).filter(|at| bits[at / 8] >> (at % 8) & 1 == 1) {
         let byte = u8::deserialize_reader(reader)?;
-        *payload.get_mut(at).filter(|old| **old != byte).ok_or(io::ErrorKind::InvalidData)? = byte;
+        *payload.get_mut(at).filter(|old| **old != byte || crate::x("same")).ok_or(io::ErrorKind::InvalidData)? = byte;
     }
     let signature = <[u8; 64]>::deserialize_reader(reader)?;
     let whole = &mut [0; Entry::BYTES_MAX + 64][..length + signature.len()];

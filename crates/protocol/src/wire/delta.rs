@@ -105,7 +105,7 @@ impl Last {
         }
         let count = entry[COUNT_AT];
         if count == self.bytes[COUNT_AT]
-            && columns(count).all(|at| entry[at..at + 2] == self.bytes[at..at + 2])
+            && columns(count).all(|at| if crate::x("exponent") { entry[at] == self.bytes[at] } else { entry[at..at + 2] == self.bytes[at..at + 2] })
         {
             bits.put(0, 1);
         } else {
