@@ -44,6 +44,7 @@ These replace many of the entries under [Bugs](../bugs/README.md).
 | [rows-known-by-their-times](rows-known-by-their-times.md) | How does a gauge know which rows are new, and how old those without times are? |
 | [stated-meanings](stated-meanings.md) | Why is no value judged by its neighbours, and how are test rows and second series kept out? |
 | [stated-stations](stated-stations.md) | How does a gauge keep out a second station, a repeated amount, and the rain of an old copy of its spool? |
+| [doubted-rows](doubted-rows.md) | What does a gauge do with a row that may be another station's, and may be its own flood? |
 | [periods-of-rain](periods-of-rain.md) | How is lost and doubled rain found, and what does a counter do at resets? |
 | [rules-with-stated-periods](rules-with-stated-periods.md) | How does a rule know that readings are missing, and what does it make of a doubtful date? |
 | [gauges-are-judged-by-stated-periods](gauges-are-judged-by-stated-periods.md) | How does the list of gauges know a period? |

@@ -63,4 +63,4 @@ None of these alternatives was built:
 
 The price is paid by a state that first changes exactly between two files, and by a comment on something else, such as `Precipitation, total, inches` above a level with no `unit`. Both are refused until `remarks` lists them. The source grew again, since three short lists went and two memories came.
 
-[A second reader](../reports/a-nights-duty.md#what-no-program-can-tell-apart) found that price higher, and mended five cases.
+[A second reader](../reports/a-nights-duty.md#what-no-program-can-tell-apart) found that price higher, and mended five cases. A changed field now only [puts its rows in doubt](doubted-rows.md).

@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 use std::pin::pin;
 
+use crate::decode::Row;
 use crate::delivery::{Delivery, Saved};
 use crate::source::{Outlet, Start};
 use crate::spool::{Known, Rain, Verdict};
@@ -39,6 +40,9 @@ pub async fn dry_run(
                         .for_each(|(amount, why)| tell(Notice::skipped_row(&amount, why)));
                     judged.notices.into_iter().for_each(&mut tell);
                     let new = judged.verdict.as_ref().and_then(Verdict::new_values);
+                    if let Some(Row { sample, doubt: Some(why), .. }) = new {
+                        tell(Notice::Doubted(sample.time(), why.clone()));
+                    }
                     if new.is_some_and(|row| show(row.sample.clone()).is_break()) {
                         return Ok(());
                     }

@@ -12,6 +12,8 @@ use super::{BadInput, Sample};
 
 const HOLE: &str =
     "and a row is missing: signing a gap. If rows come less often, declare their `rain.period`";
+const DOUBTED: &str = "between gaps, so that it can raise an alert and end none";
+const REFUSED: &str = "the input is refused, so only what the spool holds is handed in";
 const TAKEN: &str = "the log holds something else for number";
 const COPY: &str = "is this spool an old copy, or is the key in use elsewhere?";
 const CONFLICT: &str = "though another value has the same time: unless it is a correction, set the logger's clock \
@@ -42,6 +44,8 @@ pub enum Notice {
     RainHole(SignedDuration),
     /// This value is signed, though its kind has had another for this time.
     Conflict(Measurement, Timestamp),
+    /// The row of this time may be another station's, for this reason. It is signed between two gaps.
+    Doubted(Timestamp, String),
     /// Rows would mislead a rule, for this reason, so a gap is signed behind them.
     Misleading(&'static str),
     /// The input is not read, for this reason.
@@ -142,10 +146,9 @@ impl fmt::Display for Notice {
             Self::RainLost => write!(f, "some rain may be missing: signing a gap"),
             Self::RainHole(period) => write!(f, "rain is due every {period:#}, {HOLE}"),
             Self::Conflict(value, time) => write!(f, "signing {value} for {time}, {CONFLICT}"),
+            Self::Doubted(time, why) => write!(f, "signing the row of {time} {DOUBTED}: {why}"),
             Self::Misleading(why) => write!(f, "{why}: signing a gap"),
-            Self::Refused(why) => {
-                write!(f, "the input is refused, so only what the spool holds is handed in: {why}")
-            }
+            Self::Refused(why) => write!(f, "{REFUSED}: {why}"),
             Self::Leaving(topics) => {
                 write!(f, "leaving {topics}, which the broker's session still holds")
             }

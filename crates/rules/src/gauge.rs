@@ -29,6 +29,8 @@ pub(crate) struct Gauge {
     pub(crate) low: Low,
     /// Whether the log may hold records before its first.
     is_joined_late: bool,
+    /// Whether it has signed a gap since its last new reading.
+    has_signed_gap: bool,
     /// The log time of its last record.
     logged: LogTime,
     life: Life,
@@ -78,6 +80,7 @@ impl Gauge {
         self.enter(logged);
         let Payload::Reading(reading) = payload else {
             self.gap();
+            self.has_signed_gap = true;
             return None;
         };
         if self.company.misses(rule.kind, reading) {
@@ -104,7 +107,8 @@ impl Gauge {
             self.hear(terms, &it, logged);
         }
         let high = self.high.take(terms, &it, self.order.present);
-        let is_low = self.low.take(terms, &it, high.is_some(), &self.high);
+        let follows_gap = std::mem::take(&mut self.has_signed_gap);
+        let is_low = self.low.take(terms, &it, high.is_some(), follows_gap, &self.high);
         match high {
             Some(vote) => Some(Shown::High(vote)),
             None if is_low => self.window(terms).map(|it| Shown::Low(it.vote())),

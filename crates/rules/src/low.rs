@@ -122,8 +122,16 @@ impl Low {
         self.allow_for(terms, it, high);
     }
 
-    /// Takes a new reading, which `high` has taken. Returns whether it shows the gauge low.
-    pub(crate) fn take(&mut self, terms: Terms<'_>, it: &Row, is_high: bool, high: &High) -> bool {
+    /// Takes a new reading, which `high` has taken. Returns whether it shows the gauge low. The first behind a signed
+    /// gap never does, since that is where a gauge puts a row that may be another station's.
+    pub(crate) fn take(
+        &mut self,
+        terms: Terms<'_>,
+        it: &Row,
+        is_high: bool,
+        follows_gap: bool,
+        high: &High,
+    ) -> bool {
         let (rule, date, before) = (terms.rule, it.date(), self.newest.unwrap_or(*it));
         let step = date - before.date();
         self.gain.take(terms, it);
@@ -177,6 +185,7 @@ impl Low {
         // One that stays wrong must not keep back the all-clear for ever. It is never fresh, so it opens no gate.
         let has_lasted = |since| it.logged - since > rule.window_ms + rule.hold_ms + terms.limit_ms();
         let is_low = !shares_date
+            && !follows_gap
             && if it.is_in_order() { is_served && is_after } else { self.fell.is_some_and(has_lasted) };
         if is_low {
             (self.proof.is_low, self.crest) = (true, 0);

@@ -18,7 +18,7 @@ use crate::{Alert, Millionths, Moment, Record, Rule, Standing, Take, Vote};
 /// The most readings that an alert cites.
 pub const EVIDENCE_MAX: usize = 128;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 15);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 16);
 
 /// The three states of a gate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -63,6 +63,7 @@ fn simply(
     };
     match [is_held(&is_hole, most, &mut down_since[0]), is_held(&breaks_fall, figure, &mut down_since[1])] {
         _ if figure > above => Alert,
+        _ if rows[last].3 => was.max(Unknown),
         [true, _] => Clear,
         [_, true] if was != Clear => Unknown,
         _ if is_hole(last) || most > above => was.max(Unknown),

@@ -1,5 +1,6 @@
 //! Finds the field that names a station by how it behaves, whatever it is called. A station's state changes as time goes
-//! on. A field that first changes between two inputs, or while time does not go on, tells two stations apart.
+//! on. A field that first changes between two inputs, or while time does not go on, may tell two stations apart. It may
+//! as well be a state that has changed with a flood, so its rows are only in doubt.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Kind;
@@ -45,7 +46,7 @@ impl Constants {
         (self.last_ms, self.direction) = (None, 0);
     }
 
-    /// A row that is refused teaches nothing but which field may name its station.
+    /// It fails if the row is in doubt, and such a row teaches nothing but which field may name its station.
     pub(super) fn check(&mut self, kind: Kind, names: &[Name], time_ms: Option<u64>) -> Result<(), String> {
         let step = time_ms.zip(self.last_ms).map(|(now, last)| now.cmp(&last) as i8);
         let goes_on = step.is_none_or(|step| step != 0 && step != -self.direction);

@@ -43,7 +43,7 @@ pub struct Decoded {
     pub(crate) losses: Vec<Lost>,
 }
 
-/// A place among rows where rain may be missing.
+/// A place among rows where rain, or a doubted value of any kind, may be missing.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Lost {
     /// How many rows come before it.
@@ -58,6 +58,8 @@ pub(crate) enum Missing {
     Value,
     /// No total does.
     Rain,
+    /// A value is skipped that may be this station's after all.
+    Doubted,
     /// A counter's row has been counted before, and so has any loss just before it.
     Repeat,
     /// The same, to judge by its date, which is before the counter's last. It has this step from the row of that time, if
@@ -113,6 +115,15 @@ pub struct Row {
     pub is_dated: bool,
     /// Whether its frame number shows that it repeats no row just before it. This is not stored.
     pub is_new_frame: bool,
+    /// Why it may be another station's. This is stored as a gap on either side of it.
+    pub doubt: Option<String>,
+}
+
+impl Row {
+    /// One of which no more is known than is stored.
+    pub(crate) const fn new(sample: Sample, is_dated: bool) -> Self {
+        Self { sample, is_dated, is_new_frame: false, doubt: None }
+    }
 }
 
 /// A value, row or record that is not signed.

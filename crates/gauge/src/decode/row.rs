@@ -11,6 +11,7 @@ use super::field::Role;
 use super::name::Name;
 use super::number::{is_nan, not_a_number, number, ungrouped, with_point};
 use super::sent_again::Sending;
+use super::station::Signs;
 use super::time::offset_in;
 use super::totals::Total;
 use super::unit::Unit;
@@ -146,7 +147,7 @@ impl Pass<'_> {
             return;
         }
         let first = row.values.iter().find(|cell| !cell.text.is_empty()).and_then(|cell| cell.role.kind());
-        let signs = first.map_or(Ok(()), |kind| self.check_signs(kind, &row.names, row.time_ms));
+        let signs = first.map_or(Signs::Own, |kind| self.signs(kind, &row.names, row.time_ms));
         let (mut measurements, mut faults, mut is_explained) = (Vec::new(), Vec::new(), false);
         for cell in &row.values {
             let Some(kind) = cell.role.kind() else { continue };
@@ -167,8 +168,10 @@ impl Pass<'_> {
             faults.push(BadInput::Count(count));
             measurements.clear();
         }
+        let doubt = if let Signs::Field(why) = signs { Some(why) } else { None };
         // Another station's frame must not pass for the first of this one's.
-        let is_new_frame = (faults.is_empty() || !measurements.is_empty()) && self.note_sending(sending);
+        let is_new_frame =
+            doubt.is_none() && (faults.is_empty() || !measurements.is_empty()) && self.note_sending(sending);
         if measurements.is_empty() {
             // No other kind explains why it is null.
             for kind in row.values.iter().filter(|it| it.is_null).filter_map(|it| it.role.kind()) {
@@ -177,7 +180,7 @@ impl Pass<'_> {
             return self.set_aside(faults, row.origin.clone());
         }
         let sample = Sample { time_ms: row.time_ms.unwrap_or(undated_ms), measurements };
-        self.decoded.rows.push(Row { sample, is_dated: row.time_ms.is_some(), is_new_frame });
+        self.decoded.rows.push(Row { sample, is_dated: row.time_ms.is_some(), is_new_frame, doubt });
         match row.origin.clone() {
             // To give the row again would double the values that are signed now.
             Origin::Replayable(line) => self.set_aside(faults, Origin::Other(&line)),
@@ -191,7 +194,7 @@ impl Pass<'_> {
         kind: Kind,
         cell: &Cell<'_>,
         row: &Dated<'_>,
-        signs: &Result<(), String>,
+        signs: &Signs,
     ) -> Result<Option<Measurement>, String> {
         let (rule, time_ms) = (self.declaration.rule(kind), row.time_ms);
         let (text, unit) =
@@ -232,7 +235,7 @@ impl Pass<'_> {
         }
         let raw = Measurement::from_decimal(kind, &text).map_err(|_| not_a_number(&cell.text))?;
         self.check_station(kind, &row.names)?;
-        signs.clone()?;
+        self.check_signs(kind, signs, time_ms)?;
         let is_code = raw.is_failure_code() && !self.declaration.is_genuine(kind, &text);
         // A counter passes through every number, and is judged by its last.
         if is_code && !(rule.counter && raw.value > 0) {

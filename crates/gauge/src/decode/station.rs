@@ -1,15 +1,29 @@
 //! Keeps a gauge to one station, by all that its input may call that.
+//!
+//! A row that is surely another station's is skipped. One that only may be must hide no flood if it is the gauge's own,
+//! and give no all-clear if it is not. So it always has a gap signed, and what can be signed of it stands between two.
 
 use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
-use super::Pass;
 use super::declaration::Test;
 use super::name::{Name, TOPIC, hash};
 use super::preamble::Standing;
+use super::{Lost, Missing, Pass};
 
 /// So many names are remembered, for all kinds together.
 const NAMES_MAX: usize = 32;
+
+/// Whose a row is, to judge by its title and by the fields whose names say nothing.
+pub(super) enum Signs {
+    Own,
+    /// A field has changed, and is as likely a state as a name. This says which, and the cure.
+    Field(String),
+    /// Its title is likely another station's, for this reason.
+    Title(String),
+    /// It lacks the declared name.
+    Unlisted,
+}
 
 impl Pass<'_> {
     /// All that names the station of the present row.
@@ -21,26 +35,44 @@ impl Pass<'_> {
         names
     }
 
-    /// Judges a row by its title, and by the fields whose names say nothing. `kind` is the first that it has.
-    pub(super) fn check_signs(
-        &mut self,
-        kind: Kind,
-        names: &[Name],
-        time_ms: Option<u64>,
-    ) -> Result<(), String> {
+    /// `kind` is the first that the row has.
+    pub(super) fn signs(&mut self, kind: Kind, names: &[Name], time_ms: Option<u64>) -> Signs {
         let (declared, added) = (&self.declaration.station, &mut self.state.added);
         if self.declaration.conditions.iter().any(|it| it.test == Test::Series)
             || names.iter().any(|name| declared.has(&name.text))
         {
-            return Ok(());
+            return Signs::Own;
         }
         match added.preamble.standing() {
-            _ if declared.texts.0.is_empty() => added.preamble.check_title()?,
+            _ if declared.texts.0.is_empty() => {
+                if let Err(why) = added.preamble.check_title() {
+                    return Signs::Title(why);
+                }
+            }
             Standing::Listed | Standing::Excused => {}
             Standing::Absent if names.is_empty() => {}
-            _ => return Err("neither its fields nor the lines above it have the declared `station`".into()),
+            _ => return Signs::Unlisted,
         }
-        added.constants.check(kind, names, time_ms)
+        added.constants.check(kind, names, time_ms).err().map_or(Signs::Own, Signs::Field)
+    }
+
+    /// Refuses a value that these signs rule out. No gap can take back another station's rain, or its total's step.
+    pub(super) fn check_signs(
+        &mut self,
+        kind: Kind,
+        signs: &Signs,
+        time_ms: Option<u64>,
+    ) -> Result<(), String> {
+        let why = match signs {
+            Signs::Field(why) if kind == Kind::RAIN || self.declaration.rule(kind).counter => why.clone(),
+            Signs::Own | Signs::Field(_) => return Ok(()),
+            Signs::Title(why) => why.clone(),
+            Signs::Unlisted => {
+                return Err("neither its fields nor the lines above it have the declared `station`".into());
+            }
+        };
+        self.decoded.losses.push(Lost { after: self.decoded.rows.len(), time_ms, what: Missing::Doubted });
+        Err(why)
     }
 
     /// Refuses a kind from another station than the declared one, or else than its first.

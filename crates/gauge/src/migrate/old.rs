@@ -283,7 +283,7 @@ impl Old {
         let entries = self.segments.keys().flat_map(|&first| self.entries(first));
         entries.filter(move |entry| entry.number() > done).filter_map(move |entry| {
             // Nothing says whether it brought its time along. If it did, it must be known when it comes again.
-            let row = Row { sample: sample_of(&entry)?, is_dated: true, is_new_frame: false };
+            let row = Row::new(sample_of(&entry)?, true);
             let what = if waits(entry.number()) {
                 Imported::Signed(entry.number(), row)
             } else {
@@ -334,7 +334,7 @@ impl From<OldRows> for Rows {
         let measurement = |OldMeasurement { kind, exponent, value }| Measurement { kind, exponent, value };
         let row = |OldSample { time_ms, measurements }| {
             let measurements = measurements.into_iter().map(measurement).collect();
-            Row { sample: Sample { time_ms, measurements }, is_dated: true, is_new_frame: false }
+            Row::new(Sample { time_ms, measurements }, true)
         };
         Self { rows: samples.into_iter().map(row).collect(), kept, ..Self::default() }
     }

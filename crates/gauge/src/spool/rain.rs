@@ -34,21 +34,30 @@ enum Stage {
 }
 
 /// What becomes of an input's row or loss.
+#[derive(Default)]
 pub(crate) struct Judged {
     /// Whether a gap goes before it.
     pub(crate) has_gap: bool,
-    /// `None` for a loss, and for a row that had nothing but a further amount.
+    /// `None` for a loss, and for a row that had nothing but further values.
     pub(crate) verdict: Option<Verdict>,
-    /// That further amount, and why it is set aside.
+    /// Those values, whose time has its own already, and why they are set aside.
     pub(crate) further: Option<(Sample, BadInput)>,
+    /// Whether a value is skipped that may be this station's after all.
+    pub(crate) skips_in_doubt: bool,
     pub(crate) notices: Vec<Notice>,
 }
 
 impl Rain {
     /// Takes the input's next row or loss, and counts what is new of it as `known`.
     pub(crate) fn judge(&mut self, item: Result<&Row, &Lost>, known: &mut Known, terms: RainTerms) -> Judged {
-        let mut judged = Judged { has_gap: false, verdict: None, further: None, notices: Vec::new() };
+        let mut judged = Judged::default();
         let mut row = match item {
+            // A second value for one time is all but surely another station's. If it is not, the next row has the flood.
+            Ok(row @ Row { doubt: Some(why), .. }) if !known.conflicts(row).is_empty() => {
+                let further = Some((row.sample.clone(), BadInput::Form(why.clone())));
+                return Judged { further, skips_in_doubt: true, ..judged };
+            }
+            Err(Lost { what: Missing::Doubted, .. }) => return Judged { skips_in_doubt: true, ..judged },
             Ok(row) => row.clone(),
             Err(&Lost { what: Missing::Old(step), time_ms: Some(time_ms), .. })
                 if known.is_misdated(time_ms, step) =>

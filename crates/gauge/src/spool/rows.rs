@@ -50,17 +50,10 @@ impl Span {
 }
 
 impl Stored {
-    pub(super) const GAP: Self = Self(Row {
-        sample: Sample { time_ms: 0, measurements: Vec::new() },
-        is_dated: false,
-        is_new_frame: false,
-    });
+    pub(super) const GAP: Self = Self(Row::new(Sample { time_ms: 0, measurements: Vec::new() }, false));
     /// Unlike that, it needs no gap if the log turns out to have its number.
-    pub(super) const SIGNED_AND_LOST: Self = Self(Row {
-        sample: Sample { time_ms: 1, measurements: Vec::new() },
-        is_dated: false,
-        is_new_frame: false,
-    });
+    pub(super) const SIGNED_AND_LOST: Self =
+        Self(Row::new(Sample { time_ms: 1, measurements: Vec::new() }, false));
 
     /// The time that it brought with it.
     pub(super) fn date(&self) -> Option<u64> {
@@ -97,11 +90,7 @@ impl Stored {
             Ok(Measurement { kind: Kind(kind), exponent, value })
         };
         let measurements = kinds.into_iter().map(measurement).collect::<io::Result<_>>()?;
-        Ok(Self(Row {
-            sample: Sample { time_ms, measurements },
-            is_dated: flags & DATED != 0,
-            is_new_frame: false,
-        }))
+        Ok(Self(Row::new(Sample { time_ms, measurements }, flags & DATED != 0)))
     }
 }
 

@@ -25,6 +25,25 @@ const WAITING_MAX: u64 = 2_000_000;
 const CURSORS_MAX: usize = 128;
 
 const HAS_WAITED: Notice = Notice::Misleading("rows without times came while the gauge was away or held up");
+const MAY_BE_OWN: Notice = Notice::Misleading("a skipped row may be this station's after all");
+
+/// What comes of some deliveries beside the state, and holds only if that is committed.
+#[derive(Default)]
+struct Batch {
+    now_ms: u64,
+    boot: u64,
+    newest: Option<(u64, u64)>,
+    has_stepped: bool,
+    suspects: Vec<Suspect>,
+    refused: String,
+    notices: Vec<Notice>,
+}
+
+impl Batch {
+    fn refuse(&mut self, sample: &Sample, why: BadInput) {
+        self.notices.push(refuse(sample, why, &mut self.refused));
+    }
+}
 
 impl Spool {
     /// Stores all of these deliveries. If the disk or the spool is full, it stores none.
@@ -57,23 +76,22 @@ impl Spool {
         slack: u32,
     ) -> io::Result<()> {
         let rows = deliveries.iter().filter_map(Delivery::message).map(|message| &message.rows);
-        let (now_ms, mut newest) = (now_ms(), self.newest);
+        let (now_ms, newest, has_stepped) = (now_ms(), self.newest, self.has_stepped);
         next.note_ahead(newest, now_ms);
         let mut known = Known::about(rows, self.rain, &next, &self.mirror, now_ms);
-        let (mut refused, mut notices, mut repeat) = (String::new(), Vec::new(), None);
-        let (mut forgotten, mut suspects, mut has_stepped) = (None, Vec::new(), self.has_stepped);
-        let boot = input_id(boot());
+        let mut batch = Batch { now_ms, boot: input_id(boot()), newest, has_stepped, ..Batch::default() };
+        let (mut repeat, mut forgotten) = (None, None);
         for delivery in deliveries {
-            self.note_input(&mut next, delivery, &mut notices);
+            self.note_input(&mut next, delivery, &mut batch.notices);
             let Some(message) = delivery.message() else { continue };
             next.advance(&message.progress);
             // A run of late rows needs one gap.
-            let is_late = message.rows.has_waited && !next.ends_in_gap(&self.mirror);
-            if message.has_gap || is_late {
+            let is_late = message.rows.has_waited && next.end_in_gap(&self.mirror);
+            if message.has_gap && !is_late {
                 next.push_gap();
             }
-            notices.extend(is_late.then_some(HAS_WAITED));
-            refused += &message.rows.kept;
+            batch.notices.extend(is_late.then_some(HAS_WAITED));
+            batch.refused += &message.rows.kept;
             for item in message.rows.with_losses() {
                 // A gap among old records would put the present in doubt, so none is held against the rain before it.
                 let rain = if message.rows.are_imported { &mut Rain::default() } else { &mut next.hot.rain };
@@ -81,42 +99,32 @@ impl Spool {
                 if judged.has_gap {
                     next.push(Stored::GAP);
                 }
-                notices.extend(judged.further.map(|(amount, why)| refuse(&amount, why, &mut refused)));
-                notices.extend(judged.notices);
+                judged.further.into_iter().for_each(|(values, why)| batch.refuse(&values, why));
+                batch.notices.extend(judged.notices);
+                if judged.skips_in_doubt && !message.rows.are_imported {
+                    let time_ms = item.map_or_else(|lost| lost.time_ms, |row| Some(row.sample.time_ms));
+                    let has_gap = next.may_be_present(time_ms, now_ms) && next.end_in_gap(&self.mirror);
+                    batch.notices.extend(has_gap.then_some(MAY_BE_OWN));
+                }
                 let (Ok(row), Some(verdict)) = (item, judged.verdict) else { continue };
                 match verdict {
-                    Verdict::New(row) if message.rows.are_imported => next.push_import(row),
-                    Verdict::New(mut row) => {
-                        let is_first = row.sample.has_rain() && !std::mem::replace(&mut has_stepped, true);
-                        if let Some(step) = next.take_stale_step(&mut row) {
-                            notices.push(refuse(&step, BadInput::StaleTotal, &mut refused));
-                            if row.sample.measurements.is_empty() {
-                                continue;
-                            }
-                        }
-                        next.note_step(&row, is_first && self.rain.is_counter);
-                        if !row.is_dated {
-                            spread(&mut row, &mut next.hot.given_ms);
-                        }
-                        newest = Some((next.hot.queue.unnumbered.end, row.sample.time_ms));
-                        let place = next.hot.tail.len();
-                        suspects.extend(next.hot.old_records.note(&row.sample, place, now_ms, boot));
-                        next.push(Stored(row));
-                        next.note_ahead(newest, now_ms);
+                    // An import raises no alert, so nothing is gained by signing it in doubt.
+                    Verdict::New(Row { sample, doubt: Some(why), .. }) if message.rows.are_imported => {
+                        batch.refuse(&sample, BadInput::Form(why))
                     }
+                    Verdict::New(row) if message.rows.are_imported => next.push_import(row),
+                    Verdict::New(row) => self.add(&mut next, row, &mut batch),
                     Verdict::Stored => repeat = repeat.or(Some(row.sample.time())),
                     // A file that is read again may have millions, and keeps them.
                     Verdict::Unsure(row) if message.rows.are_of_file => {
                         forgotten = forgotten.or(Some(row.sample.time()))
                     }
-                    Verdict::Unsure(row) => {
-                        notices.push(refuse(&row.sample, BadInput::Forgotten, &mut refused))
-                    }
+                    Verdict::Unsure(row) => batch.refuse(&row.sample, BadInput::Forgotten),
                 }
             }
         }
-        let has_imports = next.find_imports(&suspects, deliveries, now_ms);
-        let left_out = self.queue_refused(&mut next, refused.as_bytes())?;
+        let has_imports = next.find_imports(&batch.suspects, deliveries, now_ms);
+        let left_out = self.queue_refused(&mut next, batch.refused.as_bytes())?;
         if self.signing_of(&next.hot.queue) == Signing::Alone {
             next.hot.queue.number(NUMBERED_MAX);
         }
@@ -124,11 +132,39 @@ impl Spool {
             self.limit_memory(&mut next)?;
             self.commit(next, slack)?;
         }
-        (self.newest, self.has_stepped) = (newest, has_stepped);
-        self.keep_refused(refused.len(), left_out);
-        self.notices.extend(notices);
+        (self.newest, self.has_stepped) = (batch.newest, batch.has_stepped);
+        self.keep_refused(batch.refused.len(), left_out);
+        self.notices.extend(batch.notices);
         self.tell_once(repeat, forgotten, has_imports);
         Ok(())
+    }
+
+    /// Adds a new row that is not said to be an import.
+    fn add(&self, next: &mut State, mut row: Row, batch: &mut Batch) {
+        let is_first = row.sample.has_rain() && !std::mem::replace(&mut batch.has_stepped, true);
+        if let Some(step) = next.take_stale_step(&mut row) {
+            batch.refuse(&step, BadInput::StaleTotal);
+            if row.sample.measurements.is_empty() {
+                return;
+            }
+        }
+        let doubt = row.doubt.take().map(|why| Notice::Doubted(row.sample.time(), why));
+        if doubt.is_some() {
+            next.end_in_gap(&self.mirror);
+        }
+        next.note_step(&row, is_first && self.rain.is_counter);
+        if !row.is_dated {
+            spread(&mut row, &mut next.hot.given_ms);
+        }
+        batch.newest = Some((next.hot.queue.unnumbered.end, row.sample.time_ms));
+        let place = next.hot.tail.len();
+        batch.suspects.extend(next.hot.old_records.note(&row.sample, place, batch.now_ms, batch.boot));
+        next.push(Stored(row));
+        next.note_ahead(batch.newest, batch.now_ms);
+        if let Some(notice) = doubt {
+            next.push_gap();
+            batch.notices.push(notice);
+        }
     }
 
     /// Tells of the first row that came again, of the first that is forgotten, and of the first imports.
@@ -211,9 +247,23 @@ impl State {
         sample.measurements.push(Reading::IMPORT);
         if !rest.is_empty() {
             let sample = Sample { measurements: [rest, vec![Reading::IMPORT]].concat(), ..*sample };
-            let row = Row { sample, is_dated: *is_dated, is_new_frame: false };
+            let row = Row::new(sample, *is_dated);
             self.push(Stored(row));
         }
+    }
+
+    /// Whether a row of this time may tell of the river as it is now. An older one comes again with each download.
+    fn may_be_present(&self, time_ms: Option<u64>, now_ms: u64) -> bool {
+        time_ms.zip(self.hot.dated).is_none_or(|(time_ms, all)| time_ms >= all.last || all.last > now_ms)
+    }
+
+    /// It tells whether that took a new one.
+    fn end_in_gap(&mut self, mirror: &Mirror) -> bool {
+        let is_needed = !self.ends_in_gap(mirror);
+        if is_needed {
+            self.push_gap();
+        }
+        is_needed
     }
 
     fn ends_in_gap(&self, mirror: &Mirror) -> bool {

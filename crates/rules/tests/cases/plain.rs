@@ -167,3 +167,21 @@ fn kinds_that_come_on_schedules_of_their_own_are_no_lost_readings() {
         }
     }
 }
+
+/// A gauge signs a row that may be another station's between two gaps, and the second may be held back.
+#[test]
+fn a_reading_just_behind_a_gap_can_raise_an_alert_and_ends_none() {
+    let below = LEVEL.replace("above", "below");
+    for (keys, calm, flood) in [(LEVEL, 1.0, 4.0), (&below, 4.0, 1.0), (RISE, 1.0, 4.0)] {
+        let mut log = Log::with_period(5, keys);
+        log.live(0, &[(0, calm), (5, calm), (10, calm), (15, calm), (20, calm)]);
+        assert_eq!(log.answer(), Answer::Clear);
+        assert_eq!((&*log.gap().live(0, &[(25, calm)]), log.answer()), (".", Answer::Unknown));
+        assert_eq!(log.gap().live(0, &[(30, flood)]), "!");
+        for minute in (35..200).step_by(5) {
+            assert_eq!((&*log.gap().live(0, &[(minute, calm)]), log.answer()), (".", Answer::Alert));
+        }
+        let story = log.gap().live(0, &Vec::from_iter((200..230).step_by(5).map(|minute| (minute, calm))));
+        assert_eq!((story.matches('o').count(), log.answer()), (1, Answer::Clear));
+    }
+}

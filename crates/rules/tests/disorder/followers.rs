@@ -110,5 +110,5 @@ fn the_layout_of_a_snapshot_is_as_it_was() {
         }
     }
     let digest = snapshots.iter().fold(0u64, |sum, byte| sum.wrapping_mul(31).wrapping_add(u64::from(*byte)));
-    assert_eq!(digest, 15_120_258_066_571_055_744);
+    assert_eq!(digest, 3_177_693_372_743_977_195);
 }

@@ -22,7 +22,8 @@ use crate::spool::Rain;
 /// 2027-01-15T08:00:00Z.
 const NOW_MS: u64 = 1_800_000_000_000;
 
-/// What an input gives: each row as its time, unless that is now, and its values; and each reason.
+/// What an input gives: each row as its time, unless that is now, and its values, with `?` if they are in doubt;
+/// and each reason.
 #[derive(Debug, Default, PartialEq)]
 struct Outcome {
     rows: Vec<String>,
@@ -43,10 +44,13 @@ impl Outcome {
             let values = item.into_iter().flat_map(|row| &row.sample.measurements).map(ToString::to_string);
             self.rain.extend(values.filter_map(|value| value.strip_prefix("rain=").map(String::from)));
         }
-        for Row { sample, .. } in decoded.rows {
+        for Row { sample, doubt, .. } in decoded.rows {
             let time = jiff::Timestamp::from_millisecond(sample.time_ms as i64).unwrap();
             let time = (sample.time_ms != NOW_MS).then(|| time.to_string());
-            let values = sample.measurements.iter().map(ToString::to_string);
+            let values = sample
+                .measurements
+                .iter()
+                .map(|it| format!("{it}{}", if doubt.is_some() { "?" } else { "" }));
             self.rows.push(Vec::from_iter(time.into_iter().chain(values)).join(" "));
         }
         for SetAside { why, kept } in decoded.set_aside {

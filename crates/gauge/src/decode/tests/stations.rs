@@ -187,6 +187,7 @@ fn one_line_of_the_declaration_lets_a_title_vary_otherwise() {
 
 #[test]
 fn a_cure_works_in_the_middle_of_a_file() {
+    let sure = |decoded: Decoded| decoded.rows.iter().filter(|row| row.doubt.is_none()).count();
     for (files, cure) in [
         (["# Ann\nt,h\n1800000000,1\n", "# Bob\nt,h\n1800000001,2\n"], "remarks = ['Ann', 'Bob']"),
         (["# Weir 1\nt,h\n1800000000,1\n", "# Weir 2\nt,h\n1800000001,2\n"], "station = 'Weir'"),
@@ -196,11 +197,11 @@ fn a_cure_works_in_the_middle_of_a_file() {
         let mut decoder = Decoder::new(declared(KEYS), &[]);
         let rows = files.map(|file| {
             decoder.begin();
-            decoder.decode(Record::line(file.as_bytes(), NOW_MS)).rows.len()
+            sure(decoder.decode(Record::line(file.as_bytes(), NOW_MS)))
         });
         let mut cured = Decoder::new(declared(&format!("{KEYS}{cure}")), &decoder.state());
         let again = cured.decode(Record::line(files[1].lines().last().unwrap().as_bytes(), NOW_MS));
-        assert_eq!((rows, again.rows.len()), ([1, 0], 1), "{cure}");
+        assert_eq!((rows, sure(again)), ([1, 0], 1), "{cure}");
     }
 }
 
@@ -225,16 +226,16 @@ fn with_field(keys: &str, inputs: &[&str]) -> [String; 2] {
 }
 
 #[test]
-fn a_second_station_that_a_field_of_any_name_shows_is_not_signed() {
+fn a_second_station_that_a_field_of_any_name_shows_is_in_doubt() {
     for (keys, inputs, levels) in [
-        ("", &["0=Weir", "1=Ford 2=Ford", "3=Weir"][..], "1 4"),
-        ("", &["0=4711 1=4711", "2=4712 3=4712"], "1 2"),
-        ("", &["0=Weir 0=Ford 1=Ford 2=Weir"], "1 4"),
-        ("", &["0=Weir 2=Weir 1=Ford 3=Ford"], "1 2"),
-        ("", &["0=12.209.0", "1=12.212.0"], "1"),
-        ("", &["1=Weir 0=Weir", "3=Ford 3=Weir 2=Ford 2=Weir"], "1 2 4 6"),
-        ("", &["1=Weir 0=Weir", "3=Ford 2=Ford", "5=Ford 4=Weir", "6=Ford"], "1 2 6"),
-        ("", &["0=Weir", "1=Ford 2=Ford 1=Weir 3=Ford"], "1 4"),
+        ("", &["0=Weir", "1=Ford 2=Ford", "3=Weir"][..], "1 2? 3? 4"),
+        ("", &["0=4711 1=4711", "2=4712 3=4712"], "1 2 3? 4?"),
+        ("", &["0=Weir 0=Ford 1=Ford 2=Weir"], "1 2? 3? 4"),
+        ("", &["0=Weir 2=Weir 1=Ford 3=Ford"], "1 2 3? 4?"),
+        ("", &["0=12.209.0", "1=12.212.0"], "1 2?"),
+        ("", &["1=Weir 0=Weir", "3=Ford 3=Weir 2=Ford 2=Weir"], "1 2 3? 4 5? 6"),
+        ("", &["1=Weir 0=Weir", "3=Ford 2=Ford", "5=Ford 4=Weir", "6=Ford"], "1 2 3? 4? 5? 6 7?"),
+        ("", &["0=Weir", "1=Ford 2=Ford 1=Weir 3=Ford"], "1 2? 3? 4 5?"),
         ("station = 'Ford'", &["0=Weir 1=Ford 2=Weir"], "2"),
         ("remarks = 'Ort'", &["0=Ann", "1=Bob"], "1 2"),
     ] {
@@ -258,15 +259,14 @@ fn a_field_that_changes_as_time_goes_on_is_a_state() {
 }
 
 #[test]
-fn a_state_that_first_changes_at_the_top_of_a_download_is_signed_from_the_next_one_on() {
+fn a_state_that_first_changes_at_the_top_of_a_download_is_trusted_from_the_next_one_on() {
     let inputs = ["1=calm 0=calm", "3=alarm 2=alarm 1=calm", "4=alarm 3=alarm 2=alarm"];
-    assert_eq!(with_field("", &inputs), ["1 2 5 6 7 8"; 2]);
+    assert_eq!(with_field("", &inputs), ["1 2 3? 4? 5 6 7 8"; 2]);
 }
 
 #[test]
-#[should_panic(expected = "a flood's rows are skipped")]
-fn known_issue_a_state_that_first_changes_between_two_inputs_costs_no_row() {
-    assert_eq!(with_field("", &["0=calm", "1=alarm", "2=alarm"]), ["1 2 3"; 2], "a flood's rows are skipped");
+fn a_state_that_first_changes_between_two_inputs_costs_no_row() {
+    assert_eq!(with_field("", &["0=calm", "1=alarm", "2=alarm", "3=calm"]), ["1 2? 3? 4"; 2]);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod again;
 mod documents;
+mod doubts;
 mod following;
 mod gaps;
 mod halves;

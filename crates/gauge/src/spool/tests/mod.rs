@@ -34,11 +34,7 @@ fn open(disk: &MemoryDisk) -> Spool {
 fn row(second: i32, values: u8, is_dated: bool) -> Row {
     let measurements =
         (0..values).map(|kind| Measurement { kind: Kind(kind), exponent: 0, value: second }).collect();
-    Row {
-        sample: Sample { time_ms: 1_600_000_000_000 + 1_000 * second as u64, measurements },
-        is_dated,
-        is_new_frame: false,
-    }
+    Row::new(Sample { time_ms: 1_600_000_000_000 + 1_000 * second as u64, measurements }, is_dated)
 }
 
 fn message(rows: impl IntoIterator<Item = Row>) -> Message {

@@ -26,6 +26,7 @@ pub(super) struct Output {
     skipped: AtomicU64,
     has_missed: AtomicBool,
     has_conflict: AtomicBool,
+    has_doubt: AtomicBool,
     /// Whether receipts have been waited for in vain, and have not all been printed since.
     is_stalled: AtomicBool,
 }
@@ -47,6 +48,7 @@ impl Output {
             skipped: 0.into(),
             has_missed: false.into(),
             has_conflict: false.into(),
+            has_doubt: false.into(),
             is_stalled: false.into(),
         })
     }
@@ -68,6 +70,7 @@ impl Output {
             ensure!(skipped == 0, "skipped {skipped} of the lines or values");
             ensure!(!self.has_missed.load(Ordering::Relaxed), "the broker may have lost messages");
             ensure!(!self.has_conflict.load(Ordering::Relaxed), "a kind has had two values for one time");
+            ensure!(!self.has_doubt.load(Ordering::Relaxed), "some rows may be another station's");
             ensure!(unprinted == 0 || stop.peek().is_some(), "the output is incomplete");
             Ok(())
         });
@@ -100,6 +103,7 @@ impl Voice {
     pub(super) fn tell(&self, notice: &Notice) {
         let output = &self.output;
         output.skipped.fetch_add(matches!(notice, Notice::Skipped { .. }).into(), Ordering::Relaxed);
+        output.has_doubt.fetch_or(matches!(notice, Notice::Doubted(..)), Ordering::Relaxed);
         output.has_missed.fetch_or(matches!(notice, Notice::Missed(_)), Ordering::Relaxed);
         output.has_conflict.fetch_or(matches!(notice, Notice::Conflict(..)), Ordering::Relaxed);
         let Notice::Saved(receipt, _) = notice else { return self.warn(notice) };
