@@ -56,3 +56,9 @@ A check found that a gauge which has lost its spool, and so logs its file again,
 An edited row has another value for the same time, as a second instrument's row has, so both count.
 
 About 810 lines of source came, and none went.
+
+## A number that is an id and a name
+
+Agencies name gauges by numbers, and `gauges=12` gave the gauge with that id even if another was called `12`. Only the column's title showed it. The command line already refused that case, by a function of its own.
+Both now ask the roster, which gives both sensors, and the node answers 400 with the cure: `%2B12` for the id. To let the name win would have changed a working address in silence on the day that such a gauge was enrolled.
+The page's download sent a bare id, and would have been refused for just such a gauge, so it now sends the sign.

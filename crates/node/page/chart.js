@@ -148,7 +148,9 @@ export function chart(view) {
     const stepMs = 1000 * period * Math.ceil(span.seconds / period / ROWS_MAX);
     const start = span.untilMs ? startOf(span) : Math.floor(startOf(span, now) / stepMs) * stepMs;
     const [since, until] = [start, end()].map((ms) => new Date(ms).toISOString());
-    const asked = { gauges: chosen.id, kind, stat: code === RAIN ? "sum" : "most", step: `${stepMs / 1000}s`, since, until, raw: true };
+    // Without its sign, an id may be another gauge's name.
+    const gauges = `+${chosen.id}`;
+    const asked = { gauges, kind, stat: code === RAIN ? "sum" : "most", step: `${stepMs / 1000}s`, since, until, raw: true };
     download(`v1/series?${new URLSearchParams(asked)}`, `${chosen.name}-${kind}-${since.slice(0, 10)}.csv`, "#saving");
   }
   $("#table").addEventListener("click", () => view.chosen && downloadTable());

@@ -309,6 +309,17 @@ impl Roster {
         self.sensors().iter().position(|sensor| sensor.key == *key).map(|id| SensorId(id as u32))
     }
 
+    /// The sensor that has this id or this name. If one has it for its id and another for its name, it fails with both.
+    /// An id may have a `+` before it, to tell it from a name.
+    pub fn sensor_called(&self, text: &str) -> std::result::Result<Option<SensorId>, [SensorId; 2]> {
+        let by_id = text.parse().ok().map(SensorId).filter(|id| self.sensor(*id).is_some());
+        let by_name = self.sensors().iter().position(|it| it.name == text).map(|id| SensorId(id as u32));
+        match by_id.zip(by_name) {
+            Some((id, named)) if id != named => Err([id, named]),
+            _ => Ok(by_id.or(by_name)),
+        }
+    }
+
     /// Whether `signature` is the sum of exactly these signers' votes. One signer is enough here.
     pub fn check_votes(&self, signers: &Signers, message: &[u8], signature: &VoteSignature) -> bool {
         self.vote_keys.check(signers, message, signature)

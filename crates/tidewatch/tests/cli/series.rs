@@ -116,6 +116,22 @@ fn names_stay_text_and_a_bad_question_is_refused_with_its_cause() {
 }
 
 #[test]
+fn a_number_that_is_one_gauges_id_and_anothers_name_is_refused_with_a_cure_that_works() {
+    let mut site = Site::laid_out();
+    let roster = site.read("roster.toml").replace("\"gauge-0\"", "'1'");
+    site.write("roster.toml", &roster.replace("\"gauge-2\"", "'2'").replace("\"gauge-3\"", "'4711'"));
+    site.start_all();
+    (0..4).for_each(|gauge| _ = site.submit(gauge, &format!("level={gauge}.5")));
+    let url = format!("http://{}/v1/series?step=100y&since=1970-01-01", site.address(0));
+    let ask = |gauges: &str| site.curl(&format!("'{url}&gauges={gauges}'"));
+    let table = || ask("%2B1,%2B0,2,4711");
+    eventually(table, || table().ends_with(",1.5,0.5,2.5,3.5\n200").then_some(()));
+    let refusal = ask("2,1");
+    assert!(refusal.contains("%2B1 for the first, or %2B0 for") && refusal.ends_with("400"), "{refusal}");
+    assert!(site.fail("history 1 --step 1h", "").contains("+1 for the first, or +0 for"));
+}
+
+#[test]
 fn corrections_apply_unless_the_raw_values_are_asked_for() {
     let site = staffed();
     log_levels(&site, [(1_700_000_040, 1), (1_700_000_100, 2), (1_700_000_160, 3), (1_700_000_161, 7_999)]);

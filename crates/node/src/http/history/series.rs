@@ -105,7 +105,7 @@ pub(in crate::http) async fn series(
         let failure = if recency == Recency::Current { Failure::lasting } else { Failure::passing };
         let unknown =
             || failure(StatusCode::NOT_FOUND, format!("the roster has no gauge {}", redact::quoted(name)));
-        asked.sensors.push(found.ok_or_else(unknown)?);
+        asked.sensors.push(found.ok_or_else(unknown)??);
     }
     let end = api.end(recency).await?.head.size;
     if query.raw != Some(true) {
@@ -284,15 +284,16 @@ impl Table {
     }
 }
 
-/// An id goes before a name, as on the command line.
-fn find(roster: &Roster, text: &str) -> Option<SensorId> {
-    let by_name = || roster.sensors().iter().position(|it| it.name == text).map(|id| SensorId(id as u32));
-    text.parse()
-        .ok()
-        .map(SensorId)
-        .filter(|id| roster.sensor(*id).is_some())
-        .or_else(by_name)
-        .filter(|id| roster.sensor(*id).is_some_and(|it| !it.officer))
+fn find(roster: &Roster, text: &str) -> Option<Result<SensorId, Failure>> {
+    match roster.sensor_called(text) {
+        Ok(id) => id.filter(|id| roster.sensor(*id).is_some_and(|it| !it.officer)).map(Ok),
+        Err([id, named]) => {
+            let cure = format!("write %2B{id} for the first, or %2B{named} for the second");
+            let why =
+                format!("{} is the id of one sensor and the name of another: {cure}", redact::quoted(text));
+            Some(Err(Failure::lasting(StatusCode::BAD_REQUEST, why)))
+        }
+    }
 }
 
 /// Milliseconds since 1970, and whether they were given as so long ago.
