@@ -62,6 +62,19 @@ But `verify` called 20 of those 35 unverified, with the nodes or without. We had
 
 The held documents replaced the stretches that stand-ins used to put off.
 
+## A follower that cannot wait
+
+A follower that is stopped while it reads back, or needs over 30 s or 131,072 entries, sends its stand-in's documents. Those alerts are true, and verify from their own first index. But the all-clear that follows names them, and `verify` knew only the documents of a quick follower, so it called that one unverified.
+
+| Option | Why, or why not |
+|---|---|
+| Hold the stand-in's documents until the rule has read back, across restarts too | Every follower would have the same documents, but a slow link would hide a flood from people. Not built |
+| Pass an all-clear that names any readings of the same flood | It is short, but a document that no follower wrote would verify. Not built |
+| **`verify` runs the stand-in too, and has the rebuilt rule take over behind each of its documents, with a restart and without** | It passes only what a follower derives, by the follower's own function. It runs up to four more watches, until their windows have filled and the same alerts stand |
+
+A test on four real nodes withholds old pages from two followers for over 30 s and stops one, under a rule on a level and one on a rise. Each follower's documents then verify whole.
+`verify` now runs a rule's versions only for documents that name no first index, since it never used them for others.
+
 ## What is left
 
-A follower whose reading back takes over 30 s, or 131,072 entries, can still have further documents, which `verify` calls unverified. Every command reads all statements that were ever made, which a book under a seal would spare.
+Such a follower's alert can still be at a later reading than the others', or come beside theirs. Its all-clear is still unverified if that alert outlasts a further version, or if it is slow again after a restart. Every command reads all statements that were ever made, which a book under a seal would spare.

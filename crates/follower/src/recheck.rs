@@ -85,6 +85,8 @@ struct Run {
     disordered: BTreeSet<SensorId>,
     /// By the places that documents name.
     found: BTreeMap<(u64, u8), Option<Found>>,
+    /// Whether some document rests on what its follower had told before.
+    inherits: bool,
     /// The rule's versions in the log, and their documents at those places.
     lineage: Option<(Lineage, Vec<Alert>)>,
 }
@@ -220,8 +222,10 @@ impl Replay {
                 latest: BTreeMap::new(),
                 disordered: BTreeSet::new(),
                 found: BTreeMap::new(),
+                inherits: false,
                 lineage: None,
             });
+            run.inherits |= claim.from().is_none();
             run.found.extend(
                 claim.clears.iter().chain(&claim.updates).chain([&claim.at]).map(|at| (at.place(), None)),
             );
@@ -232,12 +236,12 @@ impl Replay {
     /// Takes the log's versions of the rules up to the documents' own, each with the first index that it serves.
     #[must_use]
     pub fn through(mut self, versions: &[(u64, Rules)]) -> Self {
-        for ((name, start), run) in self.runs.iter_mut().filter(|(key, _)| key.1 == self.from) {
+        for ((name, start), run) in self.runs.iter_mut().filter(|(_, run)| run.inherits) {
             let own = |(start, all): &'_ (u64, Rules)| {
                 Some((*start, all.rules.iter().find(|it| it.name == *name)?.clone()))
             };
             let own = Vec::from_iter(versions.iter().filter_map(own));
-            run.lineage = (own.len() > 1).then(|| (Lineage::new(own, *start), Vec::new()));
+            run.lineage = (!own.is_empty()).then(|| (Lineage::new(own, *start), Vec::new()));
         }
         self
     }
@@ -289,7 +293,7 @@ impl Replay {
 
     fn run(&mut self, stretches: Vec<Stretch>) {
         for stretch in stretches {
-            for ((.., start), Run { watch, latest, disordered, found, lineage }) in &mut self.runs {
+            for ((.., start), Run { watch, latest, disordered, found, lineage, .. }) in &mut self.runs {
                 if let Some((lineage, documents)) = lineage {
                     let all = lineage.take(stretch.clone());
                     documents.extend(all.into_iter().filter(|it| found.contains_key(&it.at.place())));

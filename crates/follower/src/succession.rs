@@ -8,7 +8,7 @@ use tidewatch_rules::{Alert, Rule, Standing, Take, Watch};
 use crate::dating::Stretch;
 
 /// What a watch has raised while it read the log again.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Raised {
     /// Each subject's last document.
     pub(crate) last: BTreeMap<Option<SensorId>, Alert>,
@@ -21,8 +21,24 @@ pub(crate) struct Lineage {
     in_force: Option<Watch>,
     /// Each with the first index that it serves.
     coming: VecDeque<(u64, Watch, Raised)>,
-    /// The subjects and places of the documents so far.
-    used: BTreeSet<(Option<SensorId>, (u64, u8))>,
+    used: Used,
+    /// The last version's stand-in, until that version is due.
+    stand_in: Option<Watch>,
+    slow: Option<Slow>,
+}
+
+/// The subjects and places of the documents so far.
+type Used = BTreeSet<(Option<SensorId>, (u64, u8))>;
+
+/// Followers that could not wait for a version to read the log again, and so have sent its stand-in's documents.
+struct Slow {
+    stand_in: Watch,
+    used: Used,
+    rebuilt: (Watch, Raised),
+    /// That watch as it goes on if it took over behind the stand-in's last document: with a restart between, and with none.
+    heirs: Vec<Watch>,
+    /// The first log time that the stand-in has seen.
+    since_ms: Option<u64>,
 }
 
 /// As much of what a rule on this `measure` has told as concerns the rule as it now is. No edit of its numbers lowers a gauge:
@@ -70,8 +86,10 @@ impl Lineage {
     /// For the log from `from` on. Each version comes with the first index that it serves.
     pub(crate) fn new(mut versions: Vec<(u64, Rule)>, from: u64) -> Self {
         versions.dedup_by_key(|(_, rule)| rule.condition());
+        let stand_in = versions.last().map(|(start, rule)| Watch::new(rule.clone(), from.max(*start)));
         let begin = |(start, rule): (u64, Rule)| (start, Watch::new(rule, from), Raised::default());
-        Self { in_force: None, coming: versions.into_iter().map(begin).collect(), used: BTreeSet::new() }
+        let coming = versions.into_iter().map(begin).collect();
+        Self { in_force: None, coming, used: BTreeSet::new(), stand_in, slow: None }
     }
 
     /// Those of the versions that have yet to take over.
@@ -82,16 +100,18 @@ impl Lineage {
     pub(crate) fn heed(&mut self, book: &Book) {
         self.in_force
             .iter_mut()
+            .chain(&mut self.stand_in)
             .chain(self.coming.iter_mut().map(|it| &mut it.1))
             .for_each(|it| it.heed(book));
     }
 
     /// Whether its last version may yet give a document at this index, which it has read.
     pub(crate) fn is_pending(&self, index: u64) -> bool {
-        !self.coming.is_empty() || self.in_force.as_ref().is_some_and(|it| it.is_pending(index))
+        let slow = self.slow.iter().flat_map(Slow::watches);
+        !self.coming.is_empty() || self.in_force.iter().chain(slow).any(|it| it.is_pending(index))
     }
 
-    /// Returns the documents of its last version.
+    /// Returns the documents of its last version, both of quick followers and of slow ones.
     pub(crate) fn take(&mut self, mut stretch: Stretch) -> Vec<Alert> {
         let mut documents = Vec::new();
         while let Some(start) = self.coming.front().map(|it| it.0).filter(|start| *start <= stretch.end()) {
@@ -100,12 +120,20 @@ impl Lineage {
             let (_, mut watch, raised) = self.coming.pop_front().expect("one is due");
             let told =
                 self.in_force.take().map(|it| inherited(it.standing(), it.rule().measure(), watch.rule()));
+            let told = told.unwrap_or_default();
+            if let Some(mut stand_in) = self.stand_in.take_if(|_| self.coming.is_empty()) {
+                stand_in.take_over(told.clone());
+                let (used, rebuilt) = (self.used.clone(), (watch.clone(), raised.clone()));
+                self.slow = Some(Slow { stand_in, used, rebuilt, heirs: Vec::new(), since_ms: None });
+            }
             let is_used = |it: &Alert| self.used.contains(&(it.gauge, it.at.place()));
-            documents = succeed(&mut watch, raised, (told.unwrap_or_default(), stretch.time), is_used);
+            documents = succeed(&mut watch, raised, (told, stretch.time), is_used);
             self.used.extend(documents.iter().map(|it| (it.gauge, it.at.place())));
             self.in_force = Some(watch);
         }
         documents.extend(self.run(&stretch));
+        documents.extend(self.slow.iter_mut().flat_map(|it| it.run(&stretch)));
+        self.slow.take_if(|slow| self.in_force.as_ref().is_some_and(|it| slow.has_joined(it, stretch.time)));
         if self.coming.is_empty() { documents } else { Vec::new() }
     }
 
@@ -116,5 +144,40 @@ impl Lineage {
         let documents = self.in_force.as_mut().map(|it| stretch.run(it, 0)).unwrap_or_default();
         self.used.extend(documents.iter().map(|it| (it.gauge, it.at.place())));
         documents
+    }
+}
+
+impl Slow {
+    fn watches(&self) -> impl Iterator<Item = &Watch> {
+        self.heirs.iter().chain([&self.stand_in])
+    }
+
+    fn run(&mut self, stretch: &Stretch) -> Vec<Alert> {
+        self.since_ms = self.since_ms.or(stretch.time.unix_ms());
+        let (rebuilt, raised) = &mut self.rebuilt;
+        for alert in stretch.run(rebuilt, 0) {
+            raised.since_start.push(alert.clone());
+            raised.last.insert(alert.gauge, alert);
+        }
+        let mut documents = Vec::from_iter(self.heirs.iter_mut().flat_map(|it| stretch.run(it, 0)));
+        let own = stretch.run(&mut self.stand_in, 0);
+        if !own.is_empty() {
+            self.used.extend(own.iter().map(|it| (it.gauge, it.at.place())));
+            self.heirs = vec![rebuilt.clone(); 2];
+            let after_restart = Raised { last: raised.last.clone(), since_start: Vec::new() };
+            for (heir, raised) in self.heirs.iter_mut().zip([after_restart, raised.clone()]) {
+                let is_used = |it: &Alert| self.used.contains(&(it.gauge, it.at.place()));
+                documents.extend(succeed(heir, raised, (self.stand_in.standing(), stretch.time), is_used));
+            }
+        }
+        documents.extend(own);
+        documents
+    }
+
+    /// Whether their windows have filled anew, and they have the same alerts standing as this watch of a quick follower.
+    fn has_joined(&self, quick: &Watch, now: LogTime) -> bool {
+        let reach_ms = quick.rule().reach_ms() as u64;
+        self.since_ms.zip(now.unix_ms()).is_some_and(|(since_ms, now_ms)| now_ms > since_ms + reach_ms)
+            && self.watches().all(|it| it.standing().raised == quick.standing().raised)
     }
 }

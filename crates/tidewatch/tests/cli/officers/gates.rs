@@ -205,20 +205,26 @@ fn the_all_clear_that_a_higher_threshold_brings_is_at_the_first_reading_after_it
     }
 }
 
+/// Every node of `lying.toml` can be made to withhold old pages.
+fn withholding_fronts(site: &mut Site) -> Liars {
+    site.valley.roster = Roster::from_toml(&site.read("nodes.toml")).expect("a roster");
+    let liars = Liars::start(site, 4, Lie::WithholdsPages);
+    let (fronts, mut roster) =
+        (Roster::from_toml(&site.read("lying.toml")).expect("a roster"), site.read("roster.toml"));
+    for (node, front) in site.valley.roster.nodes().iter().zip(fronts.nodes()) {
+        roster = roster.replace(&format!("{}\"", node.http), &format!("{}\"", front.http));
+    }
+    site.write("lying.toml", &roster);
+    liars
+}
+
 #[test]
 fn a_follower_that_reads_back_slowly_closes_its_gate_meanwhile_and_has_the_others_documents_or_at_a_stop_its_own()
  {
     let mut site = staffed();
     adopt(&site, &level(0, 3));
     site.submit(0, "level=2.5");
-    site.valley.roster = Roster::from_toml(&site.read("nodes.toml")).unwrap();
-    let liars = Liars::start(&site, 4, Lie::WithholdsPages);
-    let (fronts, mut roster) =
-        (Roster::from_toml(&site.read("lying.toml")).unwrap(), site.read("roster.toml"));
-    for (node, front) in site.valley.roster.nodes().iter().zip(fronts.nodes()) {
-        roster = roster.replace(&format!("{}\"", node.http), &format!("{}\"", front.http));
-    }
-    site.write("lying.toml", &roster);
+    let liars = withholding_fronts(&mut site);
     let [slow, mut stopped] = ["slow", "stopped"]
         .map(|it| follow(&site, it, "--logged-rules --whole-log --roster lying.toml --trust-roster"));
     let _quick = follow(&site, "quick", "--logged-rules");
@@ -240,4 +246,49 @@ fn a_follower_that_reads_back_slowly_closes_its_gate_meanwhile_and_has_the_other
     site.submit(0, "level=1");
     expect(&site, &["slow", "quick"], CLEAR, "");
     assert_eq!(documents(&site, "slow", 2), documents(&site, "quick", 2));
+}
+
+/// Under a level, the alert of quick followers is from before the switch. Under a rise, it is the first reading's after it.
+#[test]
+fn the_documents_of_followers_that_are_stopped_or_take_too_long_to_read_back_verify() {
+    let mut site = staffed();
+    let rules = |above: f64| {
+        let rise = format!(
+            "gauges = {{ gauge-1 = 1 }}; kind = 'level'; take = 'rise'; window = '20s'; above = {above}"
+        );
+        format!(
+            "gauges = {{ gauge-0 = 0 }}; kind = 'level'; above = {above}; [[rule]]; name = 's'; silent_after = '1h'; {rise}"
+        )
+    };
+    adopt(&site, &rules(3.0));
+    site.submit(0, "level=2.5");
+    let liars = withholding_fronts(&mut site);
+    let [slow, mut stopped] = ["slow", "stopped"]
+        .map(|it| follow(&site, it, "--logged-rules --whole-log --roster lying.toml --trust-roster"));
+    expect(&site, &["slow", "stopped"], CLEAR, "");
+
+    liars.withholds.store(true, Ordering::Relaxed);
+    site.submit(1, "level=1");
+    let index = adopt(&site, &rules(2.0));
+    [(0, "level=2.6"), (1, "level=3.5"), (1, "level=6")].iter().for_each(|it| _ = site.submit(it.0, it.1));
+    wait_for_answer(&site, "s --state stopped.state", ALERT, "gauge-1");
+    stopped.stop();
+    let _stopped = follow(&site, "stopped", "--logged-rules");
+    documents(&site, "slow", 2);
+    liars.withholds.store(false, Ordering::Relaxed);
+    let has_read_back = |line: &String| {
+        line.split_once("have read the log again, up to ")
+            .is_some_and(|(_, end)| end.parse::<u64>().unwrap() > index)
+    };
+    eventually(|| "the rules to have read back".into(), || slow.lines().into_iter().find(has_read_back));
+    site.submit(0, "level=1");
+    for (name, count) in [("stopped", 4), ("slow", 5)] {
+        let is_clear = || {
+            site.submit(1, "level=6");
+            site.output(&format!("gate s --state {name}.state"), "").status.code() == Some(CLEAR)
+        };
+        eventually(|| "the rise to end".into(), || is_clear().then_some(()));
+        let files = String::from_iter(documents(&site, name, count).iter().map(|it| format!(" {name}/{it}")));
+        site.run(&format!("verify{files}"), "");
+    }
 }
