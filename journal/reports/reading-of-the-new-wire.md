@@ -78,3 +78,20 @@ These were read, and not run.
 | The puppet and the model checker, which ignore stamps | Yes. A stamp never travels alone, and bears on no vote | |
 | `drag`, the alerts' test, and the tests that name a protocol's number | Yes | |
 | `a_liar_that_hands_out_old_seals...`, with `--trust-roster` | Yes. The option takes away another reason to withhold `clear`, so freshness alone must do it. The first `clear` and the bound of 5 s remain | To try the default too, wait for the first `clear` before node 3 dies |
+
+### How they were made strict again
+
+Each was then run against a planted bug. Those stand behind a switch in commit `3dc86dd3`.
+
+| Test | What it demands now | It fails if |
+|---|---|---|
+| Skims | Both runs again, through a switch for tests alone | Nothing is skimmed (672 ms against 672), or a skim puts off what is pressing (829 against 672) |
+| Machines that are put back | Three crossings at 0.1 s, for which that time has six more seeds | A closing shows no forgotten vote |
+| Hellos | The three claims, in a test of their own | Answers from home widen a batch, the first batch is wide, or a valley without sites has narrow ones |
+| The throttle | On at 30 s, and off 1 ms later | It lasts 20 s, or 45 |
+| Entries that come back | 4,000 more lists, of any kinds and exponents | A column's new exponent is not sent |
+| The old coding | The old loop | An unchanged byte passes for a change. The newer test catches that too |
+| The store's first look, which that reading did not cover | Six pieces, counted themselves, where three steps had allowed seven | Steps double, as they did |
+
+The last needed a change of the store: its steps now grow by half, as 1, 2, 3, 5 and so on. The longest step comes after nine shorter ones, and not six. That cost was not timed.
+Of the four seeds that the test of the edge had, two still do not cross it at 0.1 s. The node that tells of it dies before it has handed over the log, which is no fault.
