@@ -167,6 +167,7 @@ In the order of their writing: the later ones revise the earlier.
 | [model-checker](model-checker.md) | How can every execution of four real nodes be tried in half a minute, and what did the checker miss at first? |
 | [one-audit](one-audit.md) | How did two black-box checkers become one, with no check lost? |
 | [three-harnesses](three-harnesses.md) | What did the trials that CI never ran still check, and where is that now? |
+| [loops-of-imports](loops-of-imports.md) | How were 25 loops of imports broken, and what has left the commands? |
 | [blocked-messages](blocked-messages.md) | Why could answers be seconds late beside a hung disk, though no request touched it? |
 | [packaging-and-ci](packaging-and-ci.md) | How is the Debian package built and tested, and how do the checks run side by side? |
 | [calm-round-at-full-size](calm-round-at-full-size.md) | Why was a calm valley slower on 1,000 nodes, and where does a flood's processor time go? |

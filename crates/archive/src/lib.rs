@@ -23,6 +23,7 @@ mod source;
 mod tip;
 mod unmarked;
 mod upkeep;
+mod witness;
 
 pub use archive::{Archive, SEGMENT_ENTRIES};
 pub use copier::Copier;

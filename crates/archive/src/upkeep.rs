@@ -34,6 +34,19 @@ impl Archive {
             .collect())
     }
 
+    /// What it lacks of its first entries, in words, if anything.
+    pub async fn describe_holes(&self, size: u64) -> Result<Option<String>> {
+        let holes = self.holes(0..size).await?;
+        let count: u64 = holes.iter().map(|hole| hole.end - hole.start).sum();
+        let words = |first: &Range<u64>| {
+            format!(
+                "{count} entries are MISSING from it, the first at index {}. Copy their segments from another archive.",
+                first.start
+            )
+        };
+        Ok(holes.first().map(words))
+    }
+
     /// The numbers of the segments in one of their folders.
     pub(crate) async fn segments_in(&self, folder: &str) -> Result<BTreeSet<u64>> {
         let names = self.objects.list(&format!("segments/{folder}")).await?;

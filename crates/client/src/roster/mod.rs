@@ -5,12 +5,13 @@ mod around;
 mod canvass;
 mod courier;
 mod progress;
+pub mod survey;
 
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
-use tidewatch_proof::{Hash, NodeId, Roster};
+use tidewatch_proof::{Error, Hash, NodeId, Roster, Transition};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -68,6 +69,15 @@ impl Claim {
     fn is_known_to(self, roster: &Roster) -> bool {
         roster.edition(self.epoch).is_some_and(|it| it.hash == self.hash)
     }
+}
+
+/// The roster to which these changes lead from the valley's first.
+pub fn after(roster: &Roster, changes: &[Transition]) -> Result<Roster, Error> {
+    let is_start = roster.transitions().count() <= changes.len()
+        && roster.transitions().zip(changes).all(|(own, other)| own.text == other.text);
+    let start = if is_start { roster.clone() } else { roster.first() };
+    let later = &changes[start.transitions().count()..];
+    later.iter().try_fold(start, |roster, change| roster.follow(change))
 }
 
 /// Asks a roster's nodes for the roster that follows it. No liar can lead this astray.

@@ -186,7 +186,7 @@ impl Args {
 }
 
 fn admit_receipt(audit: &mut Audit, name: &str, path: &Path) -> anyhow::Result<Head> {
-    let text = super::verify::read(Some(path))?;
+    let text = tidewatch_verify::read(Some(path))?;
     let text = redact::expect_json_object(&text).map_err(anyhow::Error::msg)?;
     let receipt: Receipt = serde_json::from_str(text).context("this is not one receipt")?;
     receipt.verify_path().context("the receipt is false")?;

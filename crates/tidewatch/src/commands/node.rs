@@ -45,7 +45,7 @@ impl Args {
         // Once an upgrade has replaced the file, the system no longer gives its path.
         let own_path = env::current_exe();
         let node = Node::load(&self.config)?;
-        super::restore::take_up(&node)?;
+        tidewatch_restore::take_up(&node)?;
         let data = node.config.data.clone();
         let program = match Program::of_folder(&data, &node.release) {
             Some(program) => program,

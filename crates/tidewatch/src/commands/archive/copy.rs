@@ -8,10 +8,10 @@ use tidewatch_archive::{Archive, Copier, Error, Place, SEGMENT_ENTRIES, Server, 
 use tidewatch_client::Reader;
 use tidewatch_node::Beginning;
 use tidewatch_proof::Roster;
+use tidewatch_restore::StoppedNode;
 use tokio::time::sleep;
 
 use super::listen::Listen;
-use super::stopped_node::StoppedNode;
 use crate::commands::connect::{Connect, interrupted};
 use crate::output::{progress, warn};
 
@@ -137,7 +137,7 @@ impl Args {
 
     /// Keeps all that comes before any damage, since no other copy may be left.
     async fn copy_node(&self, copier: &mut Copier, node: &StoppedNode) -> anyhow::Result<()> {
-        let size = node.seal.head.size;
+        let size = node.size();
         let Err(why) = self.copy_once(copier, node, size).await else { return Ok(()) };
         let damage = node.damage_from(copier.tree().size()).ok_or(why)?;
         if damage > copier.stored() {
@@ -165,7 +165,9 @@ impl Args {
             copier.stored(),
             copier.stored() - before
         ));
-        super::holes(copier.archive(), copier.stored())
+        copier
+            .archive()
+            .describe_holes(copier.stored())
             .await?
             .map_or(Ok(()), |holes| Err(anyhow!("{}: {holes}", self.archive)))
     }
@@ -238,7 +240,7 @@ async fn present_size(reader: &Reader) -> anyhow::Result<u64> {
 async fn log_size(copier: &Copier, reader: &Reader) -> anyhow::Result<u64> {
     let size = reader.longest().await.context("cannot learn where the log ends");
     if size.is_err()
-        && let Some(longest) = super::witness::speak_up(copier).await
+        && let Some(longest) = copier.speak_up().await
     {
         return size.context(format!(
             "no node has more than {longest} entries, of those that answer. If no better disk is left, restore the valley from an archive"

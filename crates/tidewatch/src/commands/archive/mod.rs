@@ -2,8 +2,6 @@ mod copy;
 mod export;
 mod listen;
 mod show;
-mod stopped_node;
-mod witness;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -72,17 +70,4 @@ impl Stored {
         let roster = Arc::new(Roster::load(&self.roster)?);
         Archive::open(&self.archive, roster).await.with_context(|| self.archive.to_string())
     }
-}
-
-/// What an archive lacks of its first entries, in words, if anything.
-pub(super) async fn holes(archive: &Archive, size: u64) -> anyhow::Result<Option<String>> {
-    let holes = archive.holes(0..size).await?;
-    let count: u64 = holes.iter().map(|hole| hole.end - hole.start).sum();
-    let words = |first: &std::ops::Range<u64>| {
-        format!(
-            "{count} entries are MISSING from it, the first at index {}. Copy their segments from another archive.",
-            first.start
-        )
-    };
-    Ok(holes.first().map(words))
 }

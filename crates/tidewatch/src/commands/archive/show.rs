@@ -24,7 +24,7 @@ impl Args {
             .with_context(|| self.stored.archive.to_string())?;
         let (roster, snapshot) = (copier.archive().roster(), copier.snapshot());
         let (entries, whole, epoch) = (copier.stored(), copier.whole_size(), roster.params().epoch);
-        if let Some(holes) = super::holes(copier.archive(), entries).await? {
+        if let Some(holes) = copier.archive().describe_holes(entries).await? {
             warn(format!("{}: {holes}", self.stored.archive));
         }
         let start = copier.archive().start();

@@ -1,22 +1,18 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use tidewatch_client::{Answered, Keep, Reader};
 use tidewatch_follower::evident::marks_of_silences;
 use tidewatch_proof::{Evidence, Roster, SensorId};
 use tidewatch_rules::{Rule, Rules, Take};
+use tidewatch_verify::evidence::BYTES_MAX;
 
 use super::report::Report;
 use super::{Question, exit_unless_current};
 use crate::commands::connect::block_on;
-use crate::commands::extra_field::extra_field;
 use crate::commands::not_a_key;
 use crate::output::{say, warn};
-
-/// The longest file that is written or verified: about a million entries.
-pub(in crate::commands) const BYTES_MAX: u64 = 256 << 20;
 
 /// Write one file that proves what gauges reported in a span, that none of it is left out, and when it was logged
 ///
@@ -125,18 +121,4 @@ impl Question {
         rules.dedup_by_key(|it| it.condition());
         Ok((self, rules))
     }
-}
-
-/// Whether a file begins as evidence does, in any order of its fields.
-pub(in crate::commands) fn is_evidence(bytes: &[u8]) -> bool {
-    matches!(bytes.split(|&byte| byte == b'"').nth(1), Some(b"span" | b"as_of" | b"histories" | b"changes"))
-}
-
-pub(in crate::commands) fn verify(text: &str, roster: &Roster) -> anyhow::Result<Report> {
-    let evidence: Evidence = serde_json::from_str(text).context("the evidence is malformed")?;
-    if let Some(field) = extra_field(&text.parse()?, &serde_json::to_value(&evidence)?) {
-        bail!("the evidence has a field {field:?}, which no signature covers");
-    }
-    let roster = Arc::new(evidence.verify(roster).context("the evidence is false")?);
-    Ok(Report::new(evidence, roster, None))
 }

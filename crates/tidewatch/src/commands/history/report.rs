@@ -51,7 +51,11 @@ struct Row<'a> {
 
 impl Report {
     /// It has the corrections among the evidence's own statements.
-    pub(super) fn new(evidence: Evidence, roster: Arc<Roster>, is_current: Option<bool>) -> Self {
+    pub(in crate::commands) fn new(
+        evidence: Evidence,
+        roster: Arc<Roster>,
+        is_current: Option<bool>,
+    ) -> Self {
         let acts = Acts::of(&evidence, &roster);
         let corrections = acts.as_ref().map(|it| it.last.corrections().clone()).unwrap_or_default();
         Self { evidence, roster, is_doubted: false, is_current, is_whole: false, acts, corrections }

@@ -1,26 +1,15 @@
-//! Bringing back a valley that has lost more journals than it can spare. `docs/restoring.md` has the steps.
-//!
-//! The nodes must not simply go on from the best log that is left, since their keys may have sealed more after it. So the only
-//! thing that they sign there is the closing of that epoch, under the authority's order. Every seal of the lost stretch
-//! contradicts that change on its face, and whoever follows the roster refuses it. The lost stretch may have had further
-//! epochs, with the same keys. So the change is dated, and all later epochs begin at a round which those cannot have reached.
-
-mod end;
-mod fill;
-mod folder;
-mod offer;
 mod propose;
-pub(super) mod survivors;
 mod vote;
 
+use std::cell::OnceCell;
 use std::path::PathBuf;
 
+use indicatif::ProgressBar;
 use tidewatch_node::Node;
+use tidewatch_restore::{Notice, Offer};
 
-pub(super) use self::folder::take_up;
-use self::offer::Offer;
 use super::connect::block_on;
-use crate::output::say;
+use crate::output::{progress, say, warn};
 
 /// Bring back a valley that has lost too many disks, from the disks and archives that are left
 ///
@@ -61,6 +50,18 @@ impl Args {
             Step::Propose(args) => block_on(args.run(&self.ignore_node)),
             Step::Node(args) => block_on(args.run(&self.ignore_node)),
             Step::Seal(args) => args.run(),
+        }
+    }
+}
+
+/// Prints a restore's notices.
+fn teller() -> impl Fn(Notice) {
+    let bar = OnceCell::<ProgressBar>::new();
+    move |notice| match notice {
+        Notice::Warning(line) => warn(line),
+        Notice::Copied { done, whole } => {
+            let bar = bar.get_or_init(|| progress("restoring", whole));
+            if done < whole { bar.set_position(done) } else { bar.finish_and_clear() }
         }
     }
 }

@@ -4,7 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use tidewatch_proof::{Roster, RosterFile, Transition};
+use tidewatch_client::roster::after;
+use tidewatch_proof::{Roster, RosterFile};
 
 /// Adds the changes that the file lacks to its end. All that is in it stays as it is, comments included, unless a restore has
 /// undone one of its changes.
@@ -45,15 +46,6 @@ pub(crate) fn recall(roster: Roster) -> Roster {
     let changes =
         text.and_then(|text| RosterFile::from_toml(&text).ok()).map_or(Vec::new(), |file| file.changes);
     after(&roster, &changes).ok().filter(|later| later.outranks(&roster)).unwrap_or(roster)
-}
-
-/// The roster to which these changes lead from the valley's first.
-pub(crate) fn after(roster: &Roster, changes: &[Transition]) -> anyhow::Result<Roster> {
-    let is_start = roster.transitions().count() <= changes.len()
-        && roster.transitions().zip(changes).all(|(own, other)| own.text == other.text);
-    let start = if is_start { roster.clone() } else { roster.first() };
-    let later = &changes[start.transitions().count()..];
-    later.iter().try_fold(start, |roster, change| roster.follow(change)).context("it has a false change")
 }
 
 fn in_state_folder(roster: &Roster) -> Option<PathBuf> {

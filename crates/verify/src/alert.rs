@@ -1,4 +1,4 @@
-//! The part of `verify` that derives alerts again.
+//! Deriving alerts again.
 
 use std::sync::Arc;
 
@@ -10,12 +10,12 @@ use tidewatch_proof::{Book, Evidence, Roster};
 use tidewatch_rules::Rules;
 
 /// A document whose receipts are verified.
-pub(super) struct Alert {
+pub struct Alert {
     name: String,
-    pub(super) received: Received,
+    pub(crate) received: Received,
     checked: Checked,
     /// What is said of the log's own rules, if those were tried.
-    pub(super) under: Option<String>,
+    pub(crate) under: Option<String>,
 }
 
 /// How much of it has been found true.
@@ -33,21 +33,22 @@ enum Checked {
 }
 
 /// Where the log comes from.
-pub(super) struct Sources<'a> {
+pub(crate) struct Sources<'a> {
     /// There is none if no node may be asked.
-    pub(super) reader: Option<Reader>,
-    pub(super) evidence: Vec<&'a Evidence>,
+    pub(crate) reader: Option<Reader>,
+    pub(crate) evidence: Vec<&'a Evidence>,
     /// Where followers began whose documents do not say.
-    pub(super) from: u64,
+    pub(crate) from: u64,
+    pub(crate) name_version: fn(&Roster, &Book) -> String,
 }
 
 /// Checks each as far as it can, and fails if any is false. Without the officers' `book`, it has why that was not read.
 /// If the rules are the log's, they are the last of its `versions`, each of which has the first index that it serves.
-pub(super) async fn recheck(
+pub(crate) async fn recheck(
     alerts: Vec<&mut Alert>,
     (roster, rules, book): (&Arc<Roster>, &Rules, Result<&Book, &String>),
     versions: &[(u64, Rules)],
-    Sources { reader, evidence, from }: &Sources<'_>,
+    Sources { reader, evidence, from, .. }: &Sources<'_>,
 ) -> anyhow::Result<()> {
     let (reader, mut tipped) =
         (reader.as_ref().ok_or_else(|| String::from("--offline was given")), Vec::new());
@@ -105,7 +106,7 @@ async fn read(replay: &mut Replay, reader: &Reader, sealed: u64) -> Result<(), R
 }
 
 impl Alert {
-    pub(super) fn parse(name: &str, xml: &str) -> anyhow::Result<Self> {
+    pub(crate) fn parse(name: &str, xml: &str) -> anyhow::Result<Self> {
         Ok(Self {
             name: name.into(),
             received: Received::parse(xml)?,
@@ -114,11 +115,13 @@ impl Alert {
         })
     }
 
-    pub(super) fn is_verified(&self) -> bool {
+    /// Whether the rules give this very document.
+    pub fn is_verified(&self) -> bool {
         matches!(self.checked, Checked::Alone | Checked::Whole | Checked::Evident(_))
     }
 
-    pub(super) fn verdict(&self, are_seals_in_doubt: bool) -> String {
+    /// What was found, in sentences that begin with `verified` or `UNVERIFIED`.
+    pub fn verdict(&self, are_seals_in_doubt: bool) -> String {
         let verdict = self.finding(are_seals_in_doubt);
         self.under
             .as_ref()

@@ -12,27 +12,27 @@ use tidewatch_proof::{
 
 /// All that a node needs in order to vote, whatever its own folder lacks.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct End {
+pub(crate) struct End {
     /// What has led to the roster whose epoch ends.
-    pub(super) changes: Vec<Transition>,
+    pub(crate) changes: Vec<Transition>,
     /// The state at the last mark that an archive or a node's log holds, or at the beginning.
-    pub(super) start: Snapshot,
+    pub(crate) start: Snapshot,
     /// The entries up to that mark, as far as an offer has them and a voter may lack them.
-    pub(super) recent: Vec<Entry>,
+    pub(crate) recent: Vec<Entry>,
     /// All that follows that mark.
-    pub(super) tail: Vec<Entry>,
+    pub(crate) tail: Vec<Entry>,
     /// The index of the log's first mark, if an archive has shown that mark.
-    pub(super) first_mark: Option<u64>,
+    pub(crate) first_mark: Option<u64>,
     /// The restore's date, unless it must lie ahead to outdo an earlier one.
-    pub(super) clock: Option<u32>,
+    pub(crate) clock: Option<u32>,
 }
 
 /// The tree at a snapshot's end.
-pub(super) fn tree_of(snapshot: &Snapshot) -> Frontier {
+pub(crate) fn tree_of(snapshot: &Snapshot) -> Frontier {
     grown(&snapshot.before, &snapshot.entries)
 }
 
-pub(super) fn grown(tree: &Frontier, entries: &[Entry]) -> Frontier {
+pub(crate) fn grown(tree: &Frontier, entries: &[Entry]) -> Frontier {
     let mut tree = tree.clone();
     entries.iter().for_each(|entry| tree.push(entry.leaf()));
     tree
@@ -40,12 +40,12 @@ pub(super) fn grown(tree: &Frontier, entries: &[Entry]) -> Frontier {
 
 impl End {
     /// The log that is restored.
-    pub(super) fn tree(&self) -> Frontier {
+    pub(crate) fn tree(&self) -> Frontier {
         grown(&tree_of(&self.start), &self.tail)
     }
 
     /// The state after it, and its last mark.
-    pub(super) fn state(&self) -> anyhow::Result<(LogState, Mark)> {
+    pub(crate) fn state(&self) -> anyhow::Result<(LogState, Mark)> {
         let start = tree_of(&self.start);
         let state = self.start.state_after(&start)?.after(start.size(), &self.tail);
         let (_, mark) = state.mark.clone().context(
@@ -56,7 +56,7 @@ impl End {
     }
 
     /// The end of the epoch in this round, under one node's vote. Every node works out the same.
-    pub(super) fn closing(
+    pub(crate) fn closing(
         &self,
         roster: &Roster,
         (round, order): (Round, &Order),

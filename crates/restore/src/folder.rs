@@ -14,11 +14,11 @@ use tidewatch_proof::{Entry, Hash, Transition, epoch_of};
 use tidewatch_protocol::{Log, Recovered, reset_journal};
 use tidewatch_store::{FolderDisk, Owner, Store};
 
-use crate::commands::roster::copy;
+use crate::changes::after;
 
 /// How far a node has come in a restore.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum Note {
+pub(crate) enum Note {
     /// It has drawn this nonce, and has neither voted nor run since.
     Offered(Hash),
     /// It has voted for this closing. These entries lead from its log to there. Only an earlier release has voted without them.
@@ -44,7 +44,7 @@ impl Note {
     }
 
     /// Locks a node's data folder, which it makes if need be, and returns the note.
-    pub(super) fn lock(node: &Node) -> anyhow::Result<(FolderDisk, Option<Self>)> {
+    pub(crate) fn lock(node: &Node) -> anyhow::Result<(FolderDisk, Option<Self>)> {
         let (note, is_new) = (Self::read(node)?, Self::path(node) == Self::beside(node));
         let disk = node.disk()?;
         note.iter().filter(|_| is_new).try_for_each(|note| note.write_to(&Self::within(node)))?;
@@ -53,7 +53,7 @@ impl Note {
         Ok((disk, note))
     }
 
-    pub(super) fn read(node: &Node) -> anyhow::Result<Option<Self>> {
+    pub(crate) fn read(node: &Node) -> anyhow::Result<Option<Self>> {
         let path = Self::path(node);
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -64,7 +64,7 @@ impl Note {
         note.map(Some).with_context(|| format!("{} is damaged: delete it", path.display()))
     }
 
-    pub(super) fn write(&self, node: &Node) -> anyhow::Result<()> {
+    pub(crate) fn write(&self, node: &Node) -> anyhow::Result<()> {
         self.write_to(&Self::path(node))
     }
 
@@ -76,7 +76,7 @@ impl Note {
 }
 
 /// A stopped node's store, with the records that are left of its journal.
-pub(super) fn open(node: &Node, disk: FolderDisk) -> anyhow::Result<(Store, Vec<Vec<u8>>)> {
+pub(crate) fn open(node: &Node, disk: FolderDisk) -> anyhow::Result<(Store, Vec<Vec<u8>>)> {
     let failed = |why: String| anyhow!("{}: {why}", node.config.data.display());
     let (mut store, recovered) = Store::open(disk, Owner::with_keys(&node.roster, &node.secret.public()))
         .map_err(|why| failed(why.to_string()))?;
@@ -86,7 +86,7 @@ pub(super) fn open(node: &Node, disk: FolderDisk) -> anyhow::Result<(Store, Vec<
     })
 }
 
-pub(super) fn append(store: &mut Store, entries: &[Entry]) -> io::Result<()> {
+pub(crate) fn append(store: &mut Store, entries: &[Entry]) -> io::Result<()> {
     store.append(entries, &Vec::from_iter(entries.iter().map(Entry::leaf)))
 }
 
@@ -94,7 +94,7 @@ pub(super) fn append(store: &mut Store, entries: &[Entry]) -> io::Result<()> {
 ///
 /// The nonce that it voted for was drawn in this folder, and the node has not run since. So the restored epoch has no vote of
 /// its, and its journal speaks for all from there on. An offer lapses, since the node may now save more than it has offered.
-pub(crate) fn take_up(node: &Node) -> anyhow::Result<()> {
+pub fn take_up(node: &Node) -> anyhow::Result<()> {
     if !Note::path(node).exists() && !Note::beside(node).exists() {
         return Ok(());
     }
@@ -125,7 +125,7 @@ pub(crate) fn take_up(node: &Node) -> anyhow::Result<()> {
                 store.begin_checkpoint()?;
             }
             let changes = Vec::from_iter(node.roster.transitions().take(ended as usize).cloned());
-            reset_journal(&mut store, Some(copy::after(&node.roster, &changes)?.params().base()))?;
+            reset_journal(&mut store, Some(after(&node.roster, &changes)?.params().base()))?;
             _lock = Some(store);
         }
     }

@@ -1,4 +1,4 @@
-//! What `verify` does with seals from after a restore.
+//! Seals from after a restore.
 //!
 //! A log that was lost may have had the same keys and rounds, if it was an earlier try that was dated ahead, or if the restore
 //! has no date. A seal does not say which log it is of, but a mark names its roster. So only a receipt with no such mark needs
@@ -20,14 +20,14 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// The size and the root of each log that such a seal vouches for.
 #[derive(Default)]
-pub(super) struct MaybeLost {
+pub(crate) struct MaybeLost {
     heads: BTreeSet<(u64, Hash)>,
     /// Whether no mark places one of the receipts in the roster's own log.
-    pub(super) needs_nodes: bool,
+    pub(crate) needs_nodes: bool,
 }
 
 impl MaybeLost {
-    pub(super) fn of<'a>(receipts: impl Iterator<Item = &'a Receipt>, roster: &Roster) -> Self {
+    pub(crate) fn of<'a>(receipts: impl Iterator<Item = &'a Receipt>, roster: &Roster) -> Self {
         let is_dated = |it| Change::from_text(it).is_ok_and(|change| change.restored_at.is_some());
         let dated =
             (1..).zip(roster.transitions()).find(|(_, it)| is_dated(&it.text)).map(|(epoch, _)| epoch);
@@ -46,12 +46,12 @@ impl MaybeLost {
         Self { heads: later.into_iter().map(head).collect(), needs_nodes }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.heads.is_empty()
     }
 
     /// Fails if one is no part of the present log. Returns whether the nodes have answered.
-    pub(super) async fn compare(&self, reader: &Reader, currency: Currency) -> anyhow::Result<bool> {
+    pub(crate) async fn compare(&self, reader: &Reader, currency: Currency) -> anyhow::Result<bool> {
         // With no quorum, one node can still prove the root at any size that it has.
         let newest = match currency {
             Currency::Current => timeout(ANSWER_TIME_MAX, reader.newest()).await.ok().and_then(Result::ok),

@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-pub(super) fn extra_field<'a>(written: &'a Value, known: &Value) -> Option<&'a str> {
+pub(crate) fn extra_field<'a>(written: &'a Value, known: &Value) -> Option<&'a str> {
     if let (Value::Array(written), Value::Array(known)) = (written, known) {
         return written.iter().zip(known).find_map(|(written, known)| extra_field(written, known));
     }

@@ -1,4 +1,4 @@
-//! What `verify` does with seals that the keys of retired nodes could have forged.
+//! Seals that the keys of retired nodes could have forged.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -12,28 +12,30 @@ use tidewatch_proof::{Hash, Roster, Seal, epoch_of};
 
 const HEADS_AT_ONCE: usize = 8;
 
+/// Why a file's seals may not be of the valley's present log.
 #[derive(Default)]
-pub(super) struct Doubts {
+pub struct Doubts {
     /// The size and the root of each log that only such seals vouch for.
     heads: BTreeSet<(u64, Hash)>,
     /// Whether any seal may be such a one, since the valley's present roster could not be had.
-    pub(super) of_the_roster: bool,
+    pub(crate) of_the_roster: bool,
     /// Whether a seal may be of a log that was lost in a restore.
-    pub(super) of_a_restore: bool,
+    pub(crate) of_a_restore: bool,
 }
 
 impl Doubts {
-    pub(super) fn of<'a>(seals: impl Iterator<Item = &'a Seal>, roster: &Roster) -> Self {
+    pub(crate) fn of<'a>(seals: impl Iterator<Item = &'a Seal>, roster: &Roster) -> Self {
         let doubted = seals.filter(|seal| seal.rests_on_retired_keys(roster));
         Self { heads: doubted.map(|seal| (seal.head.size, seal.head.root)).collect(), ..Self::default() }
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    /// Whether there is no such reason.
+    pub fn is_empty(&self) -> bool {
         self.heads.is_empty() && !self.of_the_roster && !self.of_a_restore
     }
 
     /// Compares them with the present log, and fails if one is no part of it. They all stay if the nodes do not answer.
-    pub(super) async fn settle(&mut self, reader: &Reader) -> anyhow::Result<()> {
+    pub(crate) async fn settle(&mut self, reader: &Reader) -> anyhow::Result<()> {
         let ask =
             async |&(size, root): &(u64, Hash)| reader.root_at(size).await.map(|own| (size, own == root));
         let mut answers = stream::iter(&self.heads).map(ask).buffer_unordered(HEADS_AT_ONCE);
@@ -50,7 +52,7 @@ impl Doubts {
     }
 
     /// What is said of a file with such seals.
-    pub(super) fn warning(&self, name: &str) -> Option<String> {
+    pub fn warning(&self, name: &str) -> Option<String> {
         if self.of_the_roster {
             return Some(format!(
                 "UNVERIFIED {name}: the nodes show that there is another roster, which could not be fetched, so the keys that sealed it \
@@ -73,7 +75,7 @@ impl Doubts {
 }
 
 /// Whose quorum made a seal, and what is known of the rosters since.
-pub(super) struct Sealer<'a> {
+pub struct Sealer<'a> {
     seal: &'a Seal,
     epoch: u32,
     nodes: usize,
@@ -83,7 +85,8 @@ pub(super) struct Sealer<'a> {
 }
 
 impl<'a> Sealer<'a> {
-    pub(super) fn of(seal: &'a Seal, roster: &Roster, currency: Currency) -> Self {
+    /// `roster` is the newest that could be had.
+    pub fn of(seal: &'a Seal, roster: &Roster, currency: Currency) -> Self {
         let newest = roster.params().epoch;
         // A roster also verifies the seals of later ones that have the same nodes.
         let epoch = epoch_of(seal.head.round).min(newest);
@@ -91,7 +94,8 @@ impl<'a> Sealer<'a> {
         Self { seal, epoch, nodes, newest, is_current: currency == Currency::Current }
     }
 
-    pub(super) fn add_to(&self, object: &mut Value) {
+    /// Adds the same to an entry's JSON object.
+    pub fn add_to(&self, object: &mut Value) {
         object["roster"] =
             json!({ "sealed_by": self.epoch, "newest": self.newest, "is_current": self.is_current });
     }

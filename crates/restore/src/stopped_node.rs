@@ -12,14 +12,16 @@ use tidewatch_proof::{Entry, Prefix, Roster, Seal};
 use tidewatch_protocol::{PIECE_ENTRIES, Recovered, logged_size};
 use tidewatch_store::{Owner, Store};
 
-pub(super) struct StoppedNode {
+/// A data folder that is read with no node running.
+pub struct StoppedNode {
     store: Store,
     roster: Arc<Roster>,
-    pub(super) seal: Seal,
+    seal: Seal,
 }
 
 impl StoppedNode {
-    pub(super) fn open(config: &Path, mut roster: Arc<Roster>) -> anyhow::Result<Self> {
+    /// Opens the folder of the node that has this config file.
+    pub fn open(config: &Path, mut roster: Arc<Roster>) -> anyhow::Result<Self> {
         let node = Node::load(config)?;
         ensure!(node.config.data.is_dir(), "its node has no data folder");
         let (store, recovered) = Store::open(node.disk()?, Owner::with_keys(&roster, &node.secret.public()))?;
@@ -40,8 +42,13 @@ impl StoppedNode {
         Ok(Self { store, roster, seal })
     }
 
+    /// The entries under its newest seal.
+    pub fn size(&self) -> u64 {
+        self.seal.head.size
+    }
+
     /// Where the first piece begins that a read has found damaged, of those with entries from this index on.
-    pub(super) fn damage_from(&self, index: u64) -> Option<u64> {
+    pub fn damage_from(&self, index: u64) -> Option<u64> {
         Some(self.store.reader().first_damaged(index / PIECE_ENTRIES)? * PIECE_ENTRIES)
     }
 }

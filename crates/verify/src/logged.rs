@@ -1,4 +1,4 @@
-//! The part of `verify` that takes rules and suspensions from the officers' statements, in evidence or at the nodes.
+//! Taking rules and suspensions from the officers' statements, in evidence or at the nodes.
 
 use std::sync::Arc;
 
@@ -6,12 +6,11 @@ use tidewatch_client::Statements;
 use tidewatch_proof::{Act, Book, Dated, History, Roster};
 use tidewatch_rules::Rules;
 
-use super::officer::words;
-use super::verify_alert::{Alert, Sources, recheck};
+use crate::alert::{Alert, Sources, recheck};
 
 /// Checks alerts under a file of rules, and fails if any is false. Without a file it tries the log's rules, which can bear an
 /// alert out and cannot belie it, since its follower may have run a file.
-pub(super) async fn check(
+pub(crate) async fn check(
     mut alerts: Vec<&mut Alert>,
     (roster, file): (&Arc<Roster>, Option<&Rules>),
     sources: &Sources<'_>,
@@ -40,7 +39,11 @@ pub(super) async fn check(
             let under = (roster, rules, book.as_ref().map_err(|why| *why));
             match recheck(vec![alert], under, &versions[..=place], sources).await {
                 Ok(()) if alert.under.is_some() && !alert.is_verified() => {}
-                Ok(()) => alert.under = book_at(start).ok().map(|it| origin(roster, &it, start > index)),
+                Ok(()) => {
+                    alert.under = book_at(start)
+                        .ok()
+                        .map(|it| origin(&(sources.name_version)(roster, &it), start > index))
+                }
                 Err(why) => _ = refusal.get_or_insert(format!("{:#}", why.root_cause())),
             }
             if alert.is_verified() {
@@ -54,9 +57,9 @@ pub(super) async fn check(
     Ok(())
 }
 
-fn origin(roster: &Roster, book: &Book, is_later: bool) -> String {
+fn origin(version: &str, is_later: bool) -> String {
     let later = if is_later { " That is after its reading, which new rules read again." } else { "" };
-    format!("The rules are the log's {}.{later}", words::version(roster, book))
+    format!("The rules are the log's {version}.{later}")
 }
 
 /// All the officers' entries in the log's order, up to this index at least, or why there are none.

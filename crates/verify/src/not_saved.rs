@@ -1,4 +1,4 @@
-//! The part of `verify` for alerts that a follower has raised on readings which were not saved.
+//! Alerts that a follower has raised on readings which were not saved.
 
 use std::fmt;
 
@@ -9,7 +9,7 @@ use tidewatch_proof::{Reading, Roster, Unsealed};
 
 /// No key that this roster knows has signed the readings. They have no seal that could name a later roster.
 #[derive(Debug)]
-pub(super) struct NotSigned;
+pub(crate) struct NotSigned;
 
 impl fmt::Display for NotSigned {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
@@ -18,7 +18,7 @@ impl fmt::Display for NotSigned {
 }
 
 /// What is to be said of a document, if it is such an alert. It fails unless the gauges have signed its readings.
-pub(super) fn verdict(name: &str, xml: &str, roster: &Roster) -> anyhow::Result<Option<String>> {
+pub(crate) fn verdict(name: &str, xml: &str, roster: &Roster) -> anyhow::Result<Option<String>> {
     let Some(signed) = readings_in(xml)? else { return Ok(None) };
     let is_present = roster.check_unsealed(&signed);
     ensure!(!signed.is_empty() && (is_present || were_signed(signed.clone(), roster)?), NotSigned);

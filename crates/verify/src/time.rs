@@ -1,4 +1,4 @@
-//! What `verify` says of a reading's own time, which no seal vouches for.
+//! What can be said of a reading's own time, which no seal vouches for.
 
 use std::time::Duration;
 
@@ -12,20 +12,20 @@ const LEEWAY_MS: u64 = 120_000;
 
 /// What is proved of when an entry was logged, in milliseconds since 1970. A bare receipt proves neither bound.
 #[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Bounds {
+pub struct Bounds {
     after_ms: Option<u64>,
     before_ms: Option<u64>,
 }
 
 impl Bounds {
-    pub(super) fn new(after: LogTime, before: LogTime) -> Self {
+    pub(crate) fn new(after: LogTime, before: LogTime) -> Self {
         // The nodes' clocks were set back in between, so the earlier time was wrong.
         let is_withdrawn = before.era() > after.era();
         Self { after_ms: after.unix_ms().filter(|_| !is_withdrawn), before_ms: before.unix_ms() }
     }
 
     /// What follows the entry on its line.
-    pub(super) fn text(self, index: u64, time_ms: Option<u64>) -> String {
+    pub fn text(self, index: u64, time_ms: Option<u64>) -> String {
         let logged = match (self.after_ms.map(timestamp), self.before_ms.map(timestamp)) {
             (Some(after), Some(before)) => format!(", logged between {after} and {before}"),
             (Some(after), None) => format!(", logged after {after}"),
@@ -36,7 +36,7 @@ impl Bounds {
     }
 
     /// Adds the same to the entry's JSON object.
-    pub(super) fn json(self, index: u64, time_ms: Option<u64>, mut object: Value) -> Value {
+    pub fn json(self, index: u64, time_ms: Option<u64>, mut object: Value) -> Value {
         object["logged_after"] = json!(self.after_ms.map(timestamp));
         object["logged_before"] = json!(self.before_ms.map(timestamp));
         object["caveat"] = json!(self.caveat(index, time_ms));

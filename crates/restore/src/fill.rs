@@ -12,19 +12,19 @@ use tidewatch_proof::{Entry, Prefix, Roster, Snapshot};
 use tidewatch_protocol::Log;
 use tidewatch_store::Store;
 
-use super::end::{End, tree_of};
-use super::folder::append;
-use crate::commands::archive::holes;
-use crate::output::{progress, warn};
+use crate::end::{End, tree_of};
+use crate::folder::append;
+use crate::notice::{Notice, Tell};
 
 /// A checkpoint holds open all files that it syncs, so one is taken after so many runs of entries.
 const CHECKPOINT_RUNS: usize = 256;
 
-pub(super) async fn from_archive(
+pub(crate) async fn from_archive(
     (store, folder): (&mut Store, &Path),
     (place, also): (&Place, Option<&Place>),
     roster: &Arc<Roster>,
     end: &End,
+    tell: Tell<'_>,
 ) -> anyhow::Result<()> {
     let (size, name) = (end.tree().size(), || place.to_string());
     let archive = open_within(place, roster, size).await.with_context(name)?;
@@ -35,13 +35,13 @@ pub(super) async fn from_archive(
         Some(also) => {
             let second = open_within(also, roster, size).await.with_context(|| also.to_string())?;
             first_mark = first_mark.or(second.shown_first_mark().await.with_context(|| also.to_string())?);
-            shared_snapshot((&archive, place), (&second, also), target.size())
+            shared_snapshot((&archive, place), (&second, also), target.size(), tell)
                 .await
                 .with_context(|| also.to_string())?
         }
         None => {
             let now = end.state()?.1.time.seconds().unwrap_or(0);
-            old_snapshot(&archive, place, now, target.size()).await.with_context(name)?
+            old_snapshot(&archive, place, now, target.size(), tell).await.with_context(name)?
         }
     };
     // To skip ahead would delete what the folder holds.
@@ -49,13 +49,13 @@ pub(super) async fn from_archive(
         // A disk that is left may have the last sound copy of what it skips.
         tidewatch_node::owe_all_checks(folder)?;
         store.adopt(&prefix.tree, &Snapshot { first_mark: first_mark.or(own.first_mark()), ..snapshot })?;
-        warn(format!(
+        tell(Notice::Warning(format!(
             "The node begins at index {}. Keep {place}, and serve it as one of the roster's archives, since the earlier entries are on no node.",
             prefix.tree.size()
-        ));
+        )));
     }
     if (archive.start()..target.size()).contains(&store.frontier().size()) {
-        copy(store, &archive, &target).await.with_context(name)?;
+        copy(store, &archive, &target, tell).await.with_context(name)?;
     }
     Ok(())
 }
@@ -72,8 +72,17 @@ async fn open_within(place: &Place, roster: &Arc<Roster>, size: u64) -> anyhow::
 }
 
 /// A hole does not stop a restore that begins after it, since the valley is needed whatever its archives lack.
-pub(super) async fn tell_of_holes(archive: &Archive, place: &Place, size: u64) -> anyhow::Result<()> {
-    holes(archive, size).await?.iter().for_each(|holes| warn(format!("{place}: {holes}")));
+pub(crate) async fn tell_of_holes(
+    archive: &Archive,
+    place: &Place,
+    size: u64,
+    tell: Tell<'_>,
+) -> anyhow::Result<()> {
+    archive
+        .describe_holes(size)
+        .await?
+        .iter()
+        .for_each(|holes| tell(Notice::Warning(format!("{place}: {holes}"))));
     Ok(())
 }
 
@@ -82,6 +91,7 @@ async fn shared_snapshot(
     (archive, place): (&Archive, &Place),
     (second, also): (&Archive, &Place),
     size: u64,
+    tell: Tell<'_>,
 ) -> anyhow::Result<Option<(Prefix, Snapshot)>> {
     ensure!(
         archive.roster().file().retention.is_some(),
@@ -90,7 +100,7 @@ async fn shared_snapshot(
     ensure!(!also.is_same_as(place), "it is the first archive");
     let step = archive.segment_entries().max(second.segment_entries());
     let size = second.whole_size().await?.min(size) / step * step;
-    tell_of_holes(second, also, size).await?;
+    tell_of_holes(second, also, size, tell).await?;
     let Some(last) = size.checked_sub(1) else { return Ok(None) };
     let (prefix, snapshot) = archive.snapshot(last).await?;
     ensure!(
@@ -123,27 +133,28 @@ async fn old_snapshot(
     place: &Place,
     now: u64,
     size: u64,
+    tell: Tell<'_>,
 ) -> anyhow::Result<Option<(Prefix, Snapshot)>> {
     let old = archive.old_snapshot(now, size).await?;
     if old.is_some() && archive.start() == 0 && !archive.is_listed().await? {
-        warn(format!(
+        tell(Notice::Warning(format!(
             "{place} is not one of the roster's archives, so the node takes the whole log from it. To have it take the place \
              of one that is lost, first start `tidewatch archive copy` on it once, with that one's `--key` and `--http`."
-        ));
+        )));
         return Ok(None);
     }
     Ok(old)
 }
 
 /// Copies the rest of the log.
-async fn copy(store: &mut Store, archive: &Archive, target: &Frontier) -> anyhow::Result<()> {
+async fn copy(store: &mut Store, archive: &Archive, target: &Frontier, tell: Tell<'_>) -> anyhow::Result<()> {
     let start = store.frontier().size();
     ensure!(
         archive.segment_at(start).await?.tree_at(start) == *store.frontier(),
         "FORK: the node's data folder holds another log. Move that folder away"
     );
-    let (bar, mut runs) =
-        (progress("restoring", target.size() - start), pin!(archive.entries(start, target)));
+    let (whole, mut runs) = (target.size() - start, pin!(archive.entries(start, target)));
+    tell(Notice::Copied { done: 0, whole });
     for count in 1.. {
         let Some((first, entries)) = runs.try_next().await? else { break };
         if entries.len() as u64 == archive.segment_entries() && entries.iter().any(Entry::is_mark) {
@@ -154,11 +165,10 @@ async fn copy(store: &mut Store, archive: &Archive, target: &Frontier) -> anyhow
         } else {
             append(store, &entries)?;
         }
-        bar.inc(entries.len() as u64);
+        tell(Notice::Copied { done: store.frontier().size() - start, whole });
         if count % CHECKPOINT_RUNS == 0 {
             store.begin_checkpoint()?;
         }
     }
-    bar.finish_and_clear();
     Ok(())
 }

@@ -13,33 +13,37 @@ use tidewatch_protocol::epoch::Disk;
 use tidewatch_protocol::{Log, PIECE_ENTRIES, Recovered, RosterKeys, replay_journal};
 use tidewatch_store::{FolderDisk, Store};
 
-use super::folder::{self, Note};
-use crate::commands::roster::copy;
+use crate::changes::after;
+use crate::folder::{self, Note};
 
 const PREFIX: &str = "tidewatch-offer-2 ";
 /// An offer has about so much of its log's end. That spans what an archive or another disk usually lacks.
 const RECENT_BYTES: usize = 16 << 20;
 
+/// An offer, and what messages call it.
+pub type Named = (String, Offer);
+
+/// What is left in one node's data folder.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Offer {
-    pub(super) network: Hash,
+pub struct Offer {
+    pub(crate) network: Hash,
     /// The node's public key.
-    pub(super) key: [u8; 32],
-    pub(super) nonce: Hash,
+    pub(crate) key: [u8; 32],
+    pub(crate) nonce: Hash,
     /// The changes of the roster in its folder.
-    pub(super) changes: Vec<Transition>,
+    pub(crate) changes: Vec<Transition>,
     /// The entries in its log, and their end, if a seal proves that.
-    pub(super) size: u64,
-    pub(super) end: Option<(Seal, Snapshot)>,
+    pub(crate) size: u64,
+    pub(crate) end: Option<(Seal, Snapshot)>,
     /// The entries that lead to that end, and the tree before them.
-    pub(super) recent: (Frontier, Vec<Entry>),
+    pub(crate) recent: (Frontier, Vec<Entry>),
     /// Its journal's vertices and certificates of later rounds.
-    pub(super) records: Vec<Vec<u8>>,
+    pub(crate) records: Vec<Vec<u8>>,
 }
 
 impl Offer {
     /// The offer of a node that has no data folder, or has this one.
-    pub(super) fn of(node: &Node, disk: Option<FolderDisk>) -> anyhow::Result<Self> {
+    pub fn of(node: &Node, disk: Option<FolderDisk>) -> anyhow::Result<Self> {
         let nonce = if let Some(Note::Offered(nonce)) = Note::read(node)? { nonce } else { rand::random() };
         Note::Offered(nonce).write(node)?;
         let (network, key) = (node.roster.params().network, node.secret.public().key);
@@ -48,7 +52,7 @@ impl Offer {
 
         let (mut store, mut records) = folder::open(node, disk)?;
         let (mut changes, data) = (store.transitions()?, || node.config.data.display().to_string());
-        let roster = Arc::new(copy::after(&node.roster, &changes).with_context(data)?);
+        let roster = Arc::new(after(&node.roster, &changes).with_context(data)?);
         if store.frontier().size() >= roster.first_index() {
             let keys = RosterKeys::new(roster.clone(), node.secret.clone());
             records = replay_journal(&roster.params(), &keys, &mut store, records).with_context(data)?;
@@ -60,15 +64,17 @@ impl Offer {
     }
 
     /// Locks a node's data folder, if it has one.
-    pub(super) fn disk_of(node: &Node) -> tidewatch_node::Result<Option<FolderDisk>> {
+    pub fn disk_of(node: &Node) -> tidewatch_node::Result<Option<FolderDisk>> {
         node.config.data.exists().then(|| node.disk()).transpose()
     }
 
-    pub(super) fn to_text(&self) -> String {
+    /// As one line.
+    pub fn to_text(&self) -> String {
         format!("{PREFIX}{}", hex::encode(borsh::to_vec(self).expect("memory takes any bytes")))
     }
 
-    pub(super) fn load(path: &Path) -> anyhow::Result<Self> {
+    /// Reads a file with that line.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
         let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         let bytes = text.trim_ascii().strip_prefix(PREFIX.as_bytes()).and_then(|it| hex::decode(it).ok());
         bytes.and_then(|bytes| borsh::from_slice(&bytes).ok()).ok_or_else(|| {
