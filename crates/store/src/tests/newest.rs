@@ -346,18 +346,19 @@ fn a_wrong_clock_hides_no_reading_for_long() {
 
 #[test]
 fn a_first_look_at_gauges_with_right_clocks_reads_only_minutes_of_the_log() {
-    // Three steps read seven pieces at most, and a piece holds 32 s of this log.
-    assert_eq!(steps_of_a_first_look(0), 3);
+    // A piece holds 32 s of this log.
+    let (steps, pieces) = first_look(0);
+    assert!(steps <= 3 && pieces <= 6, "{pieces} pieces in {steps} steps");
 }
 
 #[test]
 fn a_first_look_reads_an_hour_back_for_a_slow_clock_in_a_few_steps() {
-    let steps = steps_of_a_first_look(3_600_000);
+    let (steps, _) = first_look(3_600_000);
     assert!((4..=12).contains(&steps), "{steps}");
 }
 
-/// Over 2,000 s of 31 gauges. The first four have clocks that are so slow, and three of those have long pauses.
-fn steps_of_a_first_look(slow_ms: u64) -> usize {
+/// Its steps and pieces over 2,000 s of 31 gauges. The first four have clocks that are so slow, and three of those have long pauses.
+fn first_look(slow_ms: u64) -> (usize, u64) {
     let mut node = Node::new();
     for round in 1..=1_000 {
         let time = LogTime::from_bits(NOW_S + 2 * round);
@@ -378,7 +379,7 @@ fn steps_of_a_first_look(slow_ms: u64) -> usize {
     };
     assert_eq!(newest.search(Sought::Values, count), Ok(true));
     assert!(newest.gauges().iter().all(|it| it.reading().unwrap().0 + 32 >= node.log.len() as u64));
-    steps
+    (steps, newest.pieces_read)
 }
 
 #[test]

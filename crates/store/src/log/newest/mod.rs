@@ -48,6 +48,9 @@ pub struct Newest {
     gauges: Vec<Gauge>,
     /// The pieces of the last step back.
     stepped: Range<u64>,
+    /// How many pieces all steps back have read.
+    #[cfg(test)]
+    pub(crate) pieces_read: u64,
     datings: Datings,
 }
 
@@ -76,6 +79,8 @@ impl Newest {
             undated: BTreeMap::new(),
             gauges,
             stepped: 0..0,
+            #[cfg(test)]
+            pieces_read: 0,
             datings: Datings::new(),
         }
     }
@@ -197,7 +202,7 @@ impl Newest {
     }
 
     /// Reads the piece that has a gauge's last unread entry, for every open gauge whose last unread entry is there. While
-    /// each step begins near the last, it takes in twice as many pieces.
+    /// each step begins near the last, it takes in half as many pieces again.
     fn step_back(&mut self, lookup: &mut Lookup, sensor: SensorId, is_open: &[bool]) -> Option<()> {
         let (number, below) = self.gauges[sensor.index()].read_from;
         let at_hand = self.log.shared.view.lock().find(sensor, number - 1).filter(|&index| index < below);
@@ -210,7 +215,7 @@ impl Newest {
             return Some(());
         };
         let piece = previous / PIECE_ENTRIES;
-        let stride = (2 * (self.stepped.end - self.stepped.start)).clamp(1, STRIDE_MAX);
+        let stride = (3 * (self.stepped.end - self.stepped.start)).div_ceil(2).clamp(1, STRIDE_MAX);
         let is_walking = piece.abs_diff(self.stepped.start) <= 4 * STRIDE_MAX;
         let floor = (self.log.floor() / PIECE_ENTRIES).min(piece);
         let first = if is_walking { (piece + 1).saturating_sub(stride).max(floor) } else { piece };
@@ -219,6 +224,10 @@ impl Newest {
         // An earlier piece that is damaged may be of no concern to this gauge.
         let parts = Some(first).filter(|_| first < piece).and_then(&mut read).or_else(|| read(piece))?;
         self.stepped = first..piece + 1;
+        #[cfg(test)]
+        {
+            self.pieces_read += piece + 1 - first;
+        }
         for Part { entries, timing } in parts.into_iter().rev() {
             for (index, entry) in entries.into_iter().rev() {
                 let gauge = self.gauges.get_mut(entry.sensor().index())?;
