@@ -65,7 +65,9 @@ fn vertices_shrink_while_rounds_wait_long_and_grow_back_as_far_as_they_are_fille
     };
     assert_eq!([(); 4].map(|()| round(ROUND_WAIT * 3, 40_000)), [20, 10, 8, 8]);
     assert_eq!([(); 4].map(|()| round(ROUND_WAIT / 3, 7_000)), [10, 12, 14, 14]);
-    throttle.step(THROTTLED_FOR * 2);
+    throttle.step(THROTTLED_FOR);
+    assert!(throttle.is_on() && throttle.room() < 15_000.0);
+    throttle.step(THROTTLED_FOR + Time::from_millis(1));
     assert!(!throttle.is_on() && throttle.room() > 1e9);
 }
 

@@ -102,4 +102,21 @@ mod tests {
     fn hellos_give_way_to_a_queue_only_while_other_sites_are_starting_too() {
         assert_eq!([width(true, 200), width(true, 40), width(false, 200)], [4, HELLOS_MAX, HELLOS_MAX]);
     }
+
+    #[test]
+    fn between_sites_only_far_answers_widen_the_next_batch_of_hellos() {
+        let mut cx = Context::first_of(1000, Time::ZERO);
+        assert_eq!(Greetings::new(&mut cx).next(&cx, |peer| peer != cx.me).len(), HELLOS_MAX);
+        cx.set_sites(Sites::numbered((0..1000).map(|node| node / 100)).into());
+        let mut greetings = Greetings::new(&mut cx);
+        // The hellos for other sites in a batch, of which those for home or all the others are answered at once.
+        let mut batch = |is_home: bool| {
+            let (home, abroad): (Vec<_>, _) =
+                greetings.next(&cx, |_| true).into_iter().partition(|&peer| cx.is_home(peer));
+            greetings.on_hello(&cx, NodeId(999));
+            if is_home { &home } else { &abroad }.iter().for_each(|&peer| greetings.on_answer(&cx, peer));
+            abroad.len()
+        };
+        assert_eq!([true, false, false, false, true, true].map(&mut batch), [1, 1, 2, 4, 7, 1]);
+    }
 }

@@ -197,6 +197,21 @@ mod tests {
         Entry::new(&payload, rng.random()).unwrap()
     }
 
+    /// An entry of any length, which has as little in common with the next as it can.
+    fn unrelated_entry(rng: &mut impl Rng) -> Entry {
+        let (sensor, number, time_ms) = (SensorId(rng.random()), rng.random_range(1..1 << 62), rng.random());
+        let payload = match rng.random_range(0..=Reading::MEASUREMENTS_MAX) {
+            0 => Payload::Gap(Gap { sensor, from: number, to: number + 7 }),
+            count => {
+                let column =
+                    |_| Measurement { kind: Kind(rng.random()), exponent: rng.random(), value: rng.random() };
+                let measurements = (0..count).map(column).collect();
+                Payload::Reading(Reading { sensor, number, time_ms, measurements })
+            }
+        };
+        Entry::new(&payload, rng.random()).unwrap()
+    }
+
     fn coded(coding: Coding, entries: &[Entry]) -> Vec<u8> {
         let mut bytes = Vec::new();
         coding.write(entries, &mut bytes).unwrap();
@@ -206,9 +221,11 @@ mod tests {
     #[test]
     fn any_entries_come_back_and_stay_within_the_bound() {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
-        for turn in 0..4000 {
+        for turn in 0..8000 {
             let columns_max = [1, Reading::MEASUREMENTS_MAX][turn / 40 % 2];
-            let entries = Vec::from_iter((0..=turn % 40).map(|_| any_entry(&mut rng, columns_max)));
+            let entry =
+                |_| if turn < 4000 { any_entry(&mut rng, columns_max) } else { unrelated_entry(&mut rng) };
+            let entries = Vec::from_iter((0..=turn % 40).map(entry));
             for coding in [Coding::Fieldwise, Coding::Bytewise] {
                 let bytes = coded(coding, &entries);
                 assert!(bytes.len() <= bytes_max(entries.iter().map(|entry| entry.bytes().len()).sum()));
@@ -235,6 +252,23 @@ mod tests {
             }
         }
         assert!(accepted > 10_000, "{accepted}");
+    }
+
+    #[test]
+    fn the_old_coding_takes_no_unchanged_byte_for_a_change() {
+        let entry = unrelated_entry(&mut ChaCha8Rng::seed_from_u64(2));
+        let bytes = coded(Coding::Bytewise, &[entry.clone(), entry.clone()]);
+        // The second entry has no bit set. Each is set in turn, and followed by every byte.
+        let bits_bytes = entry.payload_bytes().len().div_ceil(8);
+        let signature_at = bytes.len() - entry.signature().len();
+        for (bit, byte) in (0..8 * bits_bytes).flat_map(|bit| (0..=u8::MAX).map(move |byte| (bit, byte))) {
+            let mut other = bytes.clone();
+            other[signature_at - bits_bytes + bit / 8] |= 1 << (bit % 8);
+            other.insert(signature_at, byte);
+            if let Ok((coding, entries)) = Coding::read(&mut &other[..]) {
+                assert_eq!(coded(coding, &entries), other, "{bit}, {byte}");
+            }
+        }
     }
 
     #[test]

@@ -275,7 +275,7 @@ impl Host {
             post,
         );
         line.act = self.liar.map(|liar| liar.act).filter(|_| self.cue.has_begun());
-        if let Err(error) = process.step(&mut line, &mut self.sync) {
+        if let Err(error) = process.step(&mut line, &mut self.sync, !self.options.never_skims) {
             return self.fail(now, &error, post);
         }
         self.is_rebooted = self.is_rebooted && !process.engine.view(now).has_passed_fence;

@@ -127,13 +127,14 @@ impl Process {
         }
     }
 
-    pub(super) fn step(&mut self, line: &mut Line, sync_time: &mut SyncTime) -> io::Result<()> {
+    pub(super) fn step(&mut self, line: &mut Line, sync_time: &mut SyncTime, skims: bool) -> io::Result<()> {
         let woken = line.now();
         line.meter.charge(STEP_NS);
         if let Some(conduct) = &mut line.sent.conduct {
             conduct.decided = self.decided.last().map(|head| head.round).max(self.answered).unwrap_or(0);
         }
-        let may_skim = self.synced_at == Duration::MAX
+        let may_skim = skims
+            && self.synced_at == Duration::MAX
             && self.inputs.iter().all(|input| matches!(input, Input::Datagram(..)));
         for input in self.inputs.drain(..) {
             line.meter.charge_datagram();

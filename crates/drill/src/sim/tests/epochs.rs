@@ -128,17 +128,18 @@ fn put_back_before_an_edge(seed: u64, told_s: f64) -> World {
 /// They took each other's height for proof that no later epoch had begun, and voted there at once.
 #[test]
 fn machines_that_are_put_back_to_before_an_edge_do_not_fork_the_log_once_they_are_told_of_it() {
-    let mut crossed = 0;
-    for (seed, told_s) in (1..=4).flat_map(|seed| [0.1, 0.2, 0.3].map(|told_s| (seed, told_s))) {
+    let mut crossed_soonest = 0;
+    let runs = (1..=4).flat_map(|seed| [0.1, 0.2, 0.3].map(|told_s| (seed, told_s)));
+    for (seed, told_s) in runs.chain((5..=10).map(|seed| (seed, 0.1))) {
         let world = put_back_before_an_edge(seed, told_s);
         assert!(!world.checker.has_seen_fork(), "seed {seed}, after {told_s} s");
         let status = world.sites[0].host.status(world.now).unwrap();
         // In the shortest time it may hear of the edge and not get the log up to it. It then has no machine to vote with.
         let is_stranded = told_s == 0.1 && status.round == 0 && status.log_size < status.sealed_size;
         assert!(status.journal_lost || is_stranded, "seed {seed}, after {told_s} s: {status:?}");
-        crossed += usize::from(status.journal_lost);
+        crossed_soonest += usize::from(status.journal_lost && told_s == 0.1);
     }
-    assert!(crossed >= 10, "only {crossed} of twelve crossed the edge");
+    assert!(crossed_soonest >= 3, "only {crossed_soonest} crossed the edge in the shortest time");
 }
 
 /// The whole valley loses power, just as one node reaches each of its writes and syncs around an edge in turn.
