@@ -33,7 +33,7 @@ Only the last was built, so the others have no figures.
 |---|---|---|
 | A doubted level is signed, behind a gap | A flood of 4 m under a threshold of 2.5 m gives `clear` | `alert` at that row, and `unknown` at a lower one |
 | The first reading behind a signed gap never shows a gauge low | A calm second station ends the alert under a rule with no hold | The alert stands through 33 such rows, for `above`, `below` and a rise |
-| A gap follows the row too | The row could be the start of a hold, or the base of a rise | Only sure rows count toward those |
+| A gap follows the row too | The row could be the start of a hold or of a window that ends an alert | Those begin at a sure row |
 | Rain and any counter's total are skipped, behind a gap | Totals of 11, 40 and 13 would give 29 mm. To skip them as before signed no gap, since the next total holds a skipped one's rain | A gap, and then 2 mm |
 | A doubted second value for one time is skipped, behind a gap | A table that has two stations at each time merges them | The first station's values stand alone |
 | Rows under a doubted title are still skipped, but behind a gap | `clear` until the limit, if the title held a state | `unknown` at once |
@@ -51,11 +51,25 @@ Three tests play this on four real nodes, with a real gauge and a follower whose
 - That change first held for every hole. But two tests want `clear` at the first good value after a failure code, and nothing is in doubt about that value. It now holds only for a gap that the gauge has signed.
 - A second value for one time was first to be known by the time of the row before it. In a table with a row for each kind, that would have skipped every level of a flood. The spool knows which kinds each time has.
 
+## What a second reader found
+
+It gave 4,692 calm rows of a second station in a flood, on four real nodes, through 453 kills of the gauge, 12 of nodes and 17 of followers. Each was logged once and between gaps, and none gave `clear`. But it found four faults beside that path, which are mended:
+
+| Input | It gave | Now |
+|---|---|---|
+| The owner lists the states so far as `station`, as the message first advised, and then `alarm` comes | `clear` in the flood | A gap. The message names `remarks` first |
+| A replaced logger has another `serial_no` | `clear` in the flood | A gap, unless a declared `station` rules that name out |
+| A title changes, and the clock is 30 s back | `clear`, since the rows passed for old ones | A row of the last hour always has its gap |
+| Another station's download of a month ago | 59 of its 60 rows became imports | A doubted row from over a week before the spool's last is skipped, behind a gap |
+
 ## The price
 
-- Another station's levels do get into the log, each between gaps, and can raise a false alert. Officers can reject them. A field that surely names a station, such as `site`, still keeps them out.
+- Another station's levels do get into the log, each between gaps, and can raise a false alert. A low one can too, as the base of a rise, which it must be for an honest rise among doubted rows to alert. Officers can reject them. A field that surely names a station, such as `site`, still keeps them out.
+- If two stations share one input, and the field first changes as time goes on, it is still taken for a state, and both are signed as sure.
 - A gate stays `unknown` while a field keeps its new text, or two stations' rows take turns, until the owner declares the cure.
 - An honest logger's rain raises no alert while it is in doubt. Nor does a row that shares its time with the last calm one, or stands under a changed title. The gate is `unknown` then.
+- A counter's first sure total holds all the rain of the doubted ones, which can pass for a cloudburst.
+- A logger that is replaced under a declared `station` has its rows skipped with no gap. Otherwise no gate could be `clear` beside a second station, whatever its owner declared.
 - After any signed gap, a rule with no window and no hold needs two readings for `clear`, where one could do.
 - A rule on silence counts a doubted row as a sign of life.
 - A follower that has not seen the first gap can take one low row for sure until the second. That is one of an earlier release, or one that starts at that very row, and only if the two gaps are in different rounds.

@@ -77,8 +77,8 @@ impl Constants {
         }
         if let Some(name) = strange {
             return Err(format!(
-                "{} stands in a field that never changed before, so it may be another station's: declare the name \
-                 or names to take as `station`, or list that field in `remarks`",
+                "{} stands in a field that never changed before, so it may be another station's: if it is a state, \
+                 list that field in `remarks`, and if it is a name, declare those to take as `station`",
                 quoted(&name.text)
             ));
         }

@@ -234,7 +234,7 @@ impl Pass<'_> {
             )?;
         }
         let raw = Measurement::from_decimal(kind, &text).map_err(|_| not_a_number(&cell.text))?;
-        self.check_station(kind, &row.names)?;
+        self.check_station(kind, &row.names, time_ms)?;
         self.check_signs(kind, signs, time_ms)?;
         let is_code = raw.is_failure_code() && !self.declaration.is_genuine(kind, &text);
         // A counter passes through every number, and is judged by its last.

@@ -1,6 +1,6 @@
 //! Keeps a gauge to one station, by all that its input may call that.
 //!
-//! A row that is surely another station's is skipped. One that only may be must hide no flood if it is the gauge's own,
+//! A row that the owner has declared to be another station's is skipped. One that only may be must hide no flood if it is the gauge's own,
 //! and give no all-clear if it is not. So it always has a gap signed, and what can be signed of it stands between two.
 
 use tidewatch_proof::Kind;
@@ -13,16 +13,16 @@ use super::{Lost, Missing, Pass};
 
 /// So many names are remembered, for all kinds together.
 const NAMES_MAX: usize = 32;
+const UNLISTED: &str = "neither its fields nor the lines above it have the declared `station`: list a state in \
+    `remarks` and not there, or pass over other stations with `only`";
 
 /// Whose a row is, to judge by its title and by the fields whose names say nothing.
 pub(super) enum Signs {
     Own,
     /// A field has changed, and is as likely a state as a name. This says which, and the cure.
     Field(String),
-    /// Its title is likely another station's, for this reason.
-    Title(String),
-    /// It lacks the declared name.
-    Unlisted,
+    /// Its title has changed, or it lacks the declared name. It is likely another station's, for this reason.
+    Other(String),
 }
 
 impl Pass<'_> {
@@ -46,12 +46,12 @@ impl Pass<'_> {
         match added.preamble.standing() {
             _ if declared.texts.0.is_empty() => {
                 if let Err(why) = added.preamble.check_title() {
-                    return Signs::Title(why);
+                    return Signs::Other(why);
                 }
             }
             Standing::Listed | Standing::Excused => {}
             Standing::Absent if names.is_empty() => {}
-            _ => return Signs::Unlisted,
+            _ => return Signs::Other(UNLISTED.into()),
         }
         added.constants.check(kind, names, time_ms).err().map_or(Signs::Own, Signs::Field)
     }
@@ -63,20 +63,27 @@ impl Pass<'_> {
         signs: &Signs,
         time_ms: Option<u64>,
     ) -> Result<(), String> {
-        let why = match signs {
-            Signs::Field(why) if kind == Kind::RAIN || self.declaration.rule(kind).counter => why.clone(),
-            Signs::Own | Signs::Field(_) => return Ok(()),
-            Signs::Title(why) => why.clone(),
-            Signs::Unlisted => {
-                return Err("neither its fields nor the lines above it have the declared `station`".into());
+        match signs {
+            Signs::Field(why) if kind == Kind::RAIN || self.declaration.rule(kind).counter => {
+                self.skip_in_doubt(why.clone(), time_ms)
             }
-        };
+            Signs::Own | Signs::Field(_) => Ok(()),
+            Signs::Other(why) => self.skip_in_doubt(why.clone(), time_ms),
+        }
+    }
+
+    fn skip_in_doubt(&mut self, why: String, time_ms: Option<u64>) -> Result<(), String> {
         self.decoded.losses.push(Lost { after: self.decoded.rows.len(), time_ms, what: Missing::Doubted });
         Err(why)
     }
 
-    /// Refuses a kind from another station than the declared one, or else than its first.
-    pub(super) fn check_station(&mut self, kind: Kind, names: &[Name]) -> Result<(), String> {
+    /// Refuses a kind from another station than the declared one, or else than its first. That may be a replaced logger.
+    pub(super) fn check_station(
+        &mut self,
+        kind: Kind,
+        names: &[Name],
+        time_ms: Option<u64>,
+    ) -> Result<(), String> {
         let declared = &self.declaration.station;
         if !declared.texts.0.is_empty() {
             let is_listed = names.iter().any(|name| declared.has(&name.text));
@@ -93,11 +100,12 @@ impl Pass<'_> {
             match known.iter().find(|it| it.0 == key) {
                 None if known.len() < NAMES_MAX => known.push((key, own)),
                 Some(&(_, first)) if first != own => {
-                    return Err(format!(
+                    let why = format!(
                         "it has come under another name before, so {} may be another station's: declare the \
                          name or names to take as `station`",
                         quoted(&name.text)
-                    ));
+                    );
+                    return self.skip_in_doubt(why, time_ms);
                 }
                 _ => {}
             }

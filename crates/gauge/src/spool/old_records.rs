@@ -12,7 +12,7 @@ use crate::decode::Sample;
 
 const DAY_S: u32 = 86_400;
 /// A backlog that comes newest first has rows before those already signed too, and rules may need days of them.
-const FAR_BACK_MS: u64 = 7 * 24 * 3_600_000;
+pub(super) const FAR_BACK_MS: u64 = 7 * 24 * 3_600_000;
 /// What the logger's clock and the gauge's may have differed by.
 const SLACK_MS: u64 = 60_000;
 /// A longer step between dates is taken for a clock's leap, and never for a logger's pace.

@@ -10,7 +10,7 @@ use tidewatch_proof::Reading;
 use super::dated::{self, Known, Verdict};
 use super::mirror::Mirror;
 use super::misdated::spread;
-use super::old_records::Suspect;
+use super::old_records::{FAR_BACK_MS, Suspect};
 use super::rows::Stored;
 use super::state::State;
 use super::{NUMBERED_MAX, Rain, SLACK_PAGES, Spool, is_full};
@@ -148,10 +148,16 @@ impl Spool {
                 return;
             }
         }
-        let doubt = row.doubt.take().map(|why| Notice::Doubted(row.sample.time(), why));
-        if doubt.is_some() {
+        let doubt = row.doubt.take();
+        if let Some(why) = &doubt {
             next.end_in_gap(&self.mirror);
+            // It might be taken for an import.
+            if next.hot.dated.is_some_and(|all| row.sample.time_ms + FAR_BACK_MS < all.last.min(batch.now_ms))
+            {
+                return batch.refuse(&row.sample, BadInput::Form(why.clone()));
+            }
         }
+        let doubt = doubt.map(|why| Notice::Doubted(row.sample.time(), why));
         next.note_step(&row, is_first && self.rain.is_counter);
         if !row.is_dated {
             spread(&mut row, &mut next.hot.given_ms);
@@ -254,7 +260,9 @@ impl State {
 
     /// Whether a row of this time may tell of the river as it is now. An older one comes again with each download.
     fn may_be_present(&self, time_ms: Option<u64>, now_ms: u64) -> bool {
-        time_ms.zip(self.hot.dated).is_none_or(|(time_ms, all)| time_ms >= all.last || all.last > now_ms)
+        time_ms.zip(self.hot.dated).is_none_or(|(time_ms, all)| {
+            time_ms >= all.last || all.last > now_ms || time_ms + dated::PRESENT_MS >= now_ms
+        })
     }
 
     /// It tells whether that took a new one.

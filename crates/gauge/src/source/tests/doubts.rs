@@ -70,16 +70,32 @@ fn a_doubted_row_that_comes_again_has_no_further_gap() {
     assert!(stored(COUNTER, &inputs).0.ends_with("rain=11 rain=1 rain=1"));
 }
 
+/// What is stored of these tables, each from its own pipe.
+fn tables(keys: &str, tables: &[&str]) -> String {
+    let mut rig = Rig::new();
+    rig.declaration = format!("format = 'csv'\n{LEVEL}{keys}").parse().unwrap();
+    tables.iter().for_each(|table| rig.pipe(table));
+    rig.stored().join(" ").replace("level=", "")
+}
+
 #[test]
-fn rows_under_a_doubted_title_are_skipped_behind_a_gap_and_those_of_a_named_station_behind_none() {
-    for (other, stored) in [
-        ("# Alarm\nt,h,site\n@1,4,a\n", &["level=1", "gap"][..]),
-        ("# Ford\nt,h,site\n@1,4,b\n", &["level=1"]),
-    ] {
-        let mut rig = Rig::new();
-        rig.declaration = format!("format = 'csv'\n{LEVEL}").parse().unwrap();
-        rig.pipe("# Calm\nt,h,site\n@0,1,a\n");
-        rig.pipe(other);
-        assert_eq!(rig.stored(), stored);
-    }
+fn a_row_that_is_skipped_for_its_name_has_a_gap_unless_the_owner_has_ruled_that_name_out() {
+    let replaced = ["t,h,serial_no\n@0,1,A100\n", "t,h,serial_no\n@1,4,B200\n"];
+    assert_eq!(tables("", &replaced), "1 gap");
+    assert_eq!(tables("station = 'A100'", &replaced), "1");
+    assert_eq!(tables("", &["# Calm\nt,h\n@0,1\n", "# Alarm\nt,h\n@1,4\n"]), "1 gap");
+    assert_eq!(tables("station = 'calm'", &["t,h,Ort\n@0,1,calm\n", "t,h,Ort\n@1,4,alarm\n"]), "1 gap");
+}
+
+#[test]
+fn a_changed_title_has_its_gap_though_the_clock_has_gone_back_a_little() {
+    let now = crate::now_ms() / 1_000;
+    let (calm, alarm) = (format!("# Calm\nt,h\n{},1\n", now - 5), format!("# Alarm\nt,h\n{},4\n", now - 35));
+    assert_eq!(tables("", &[&calm, &alarm]), "1 gap");
+}
+
+#[test]
+fn old_records_in_doubt_are_skipped_behind_a_gap_and_not_imported() {
+    let old = String::from_iter((0..60).map(|row| format!("{},7,Ford\n", 1_690_000_000 + 900 * row)));
+    assert_eq!(tables("", &["t,h,Ort\n@0,1,Weir\n", &format!("t,h,Ort\n{old}")]), "1 gap");
 }
