@@ -81,13 +81,22 @@ impl Desk {
     /// Returns the index of the last statement among these entries that puts rules in force.
     pub(super) fn take(&mut self, roster: &Roster, stretch: &Stretch) -> Option<u64> {
         let mut adopted = None;
-        for (index, entry) in (stretch.from..).zip(&stretch.entries).filter(|(_, entry)| entry.is_sheet()) {
-            let (dated, mut act) = (Dated { index, time: stretch.time, entry: entry.clone() }, None);
+        for dated in sheets(stretch) {
+            let mut act = None;
             self.book.send_modify(|book| act = book.take(roster, &dated));
-            adopted = act.as_ref().and_then(Act::rules).map(|_| index).or(adopted);
+            adopted = act.as_ref().and_then(Act::rules).map(|_| dated.index).or(adopted);
             self.since.extend((!self.reading.is_empty()).then_some(dated));
         }
         adopted
+    }
+
+    /// Whether any statement among the next entries will put rules in force.
+    pub(super) fn would_adopt(&self, roster: &Roster, stretches: &[Stretch]) -> bool {
+        let mut trial = None;
+        stretches.iter().flat_map(sheets).any(|dated| {
+            let act = trial.get_or_insert_with(|| self.book.borrow().clone()).take(roster, &dated);
+            act.as_ref().and_then(Act::rules).is_some()
+        })
     }
 
     /// Returns once a reading has ended. Nothing is lost if the wait is cancelled.
@@ -101,4 +110,9 @@ impl Desk {
         (self.epoch, self.doubted_at) = (epoch, None);
         self.book.send_replace(book)
     }
+}
+
+fn sheets(stretch: &Stretch) -> impl Iterator<Item = Dated> {
+    let sheets = (stretch.from..).zip(&stretch.entries).filter(|(_, entry)| entry.is_sheet());
+    sheets.map(|(index, entry)| Dated { index, time: stretch.time, entry: entry.clone() })
 }

@@ -85,6 +85,7 @@ impl Following {
             self.follower = follower(reader, options, &scope).resuming(self.follower.held(), None);
             (self.scope, self.dater) = (scope, Some(Dater::new(next)));
             self.waiting.clear();
+            self.proved.bridge();
         }
     }
 

@@ -114,6 +114,11 @@ impl Watches {
         self.switch = self.is_rebuilding().then_some(Switch { start, time, told });
     }
 
+    /// Whether rules will take over at a switch, wherever the head is by then.
+    pub(super) fn is_switching(&self) -> bool {
+        self.switch.is_some()
+    }
+
     /// Whether this rule's documents are a stand-in's, which a take-over at the switch would replace.
     pub(super) fn is_provisional(&self, rule: &str) -> bool {
         self.switch.as_ref().is_some_and(|it| it.told.contains_key(rule))

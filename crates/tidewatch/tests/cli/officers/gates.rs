@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::sync::atomic::Ordering;
+use std::thread;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewatch_proof::Roster;
@@ -291,4 +293,49 @@ fn the_documents_of_followers_that_are_stopped_or_take_too_long_to_read_back_ver
         let files = String::from_iter(documents(&site, name, count).iter().map(|it| format!(" {name}/{it}")));
         site.run(&format!("verify{files}"), "");
     }
+}
+
+#[test]
+fn a_rule_that_is_not_edited_stays_clear_through_each_switch_until_its_follower_is_cut_off() {
+    let mut site = staffed();
+    let beside = |gauge, above| {
+        format!("{}; [[rule]]; name = 'edited'; silent_after = '1h'; {}", level(0, 3), level(gauge, above))
+    };
+    adopt(&site, &beside(1, 3));
+    (0..3).for_each(|gauge| _ = site.submit(gauge, "level=1"));
+    let liars = withholding_fronts(&mut site);
+    let names = ["light", "whole", "slow"];
+    let _followers = [
+        follow(&site, "light", "--logged-rules"),
+        follow(&site, "whole", "--logged-rules --whole-log"),
+        follow(&site, "slow", "--logged-rules --whole-log --roster lying.toml --trust-roster"),
+    ];
+    expect(&site, &names, CLEAR, "");
+
+    let paths = names.map(|name| site.path(&format!("{name}.state")));
+    // The third has the light follower turn to another gauge, and the slow one never reads back for the last.
+    for (version, (gauge, above)) in (2..).zip([(1, 4), (1, 5), (2, 5), (2, 6)]) {
+        let watch = |path: &std::path::PathBuf| {
+            let (path, mut switched) = (path.clone(), 0);
+            thread::spawn(move || {
+                for _ in 0..6_000 {
+                    let state: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+                    assert_eq!(state["rules"]["r"]["answer"], "clear", "{path:?}: {state}");
+                    switched += usize::from(state["rules_version"] == version);
+                    if switched == 300 {
+                        return;
+                    }
+                    thread::sleep(Duration::from_millis(10));
+                }
+                panic!("{path:?} has no version {version}");
+            })
+        };
+        let watchers = paths.each_ref().map(watch);
+        liars.withholds.store(version == 5, Ordering::Relaxed);
+        adopt(&site, &beside(gauge, above));
+        assert_eq!(watchers.map(|it| it.join().is_ok()), [true; 3], "version {version}");
+    }
+    adopt(&site, &beside(1, 3));
+    site.nodes.clear();
+    expect(&site, &names, UNKNOWN, "");
 }
