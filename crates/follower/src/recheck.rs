@@ -33,6 +33,9 @@ pub enum Mismatch {
     /// The reading that it cites first tips nothing.
     #[error("its rule neither raises nor clears such an alert at index {0}")]
     NotRaised(u64),
+    /// It is dated later than its reading, and than the end of that reading's flood.
+    #[error("its flood was over before the time at which it says that it was sent")]
+    Over,
     /// The proof on which its expiry rests has been taken out.
     #[error("it lacks the mark that dates its reading")]
     NoMark,
@@ -89,6 +92,8 @@ struct Run {
     inherits: bool,
     /// The rule's versions in the log, and their documents at those places.
     lineage: Option<(Lineage, Vec<Alert>)>,
+    /// The [postdated](Watch::postdate) alerts whose dates the log has not reached, each with whether its flood is over.
+    postdated: Vec<(Moment, SensorId, bool)>,
 }
 
 /// How a rule stood after one reading.
@@ -142,8 +147,8 @@ impl<'a> Case<'a> {
         {
             return Err(not_raised());
         }
-        let (at, figure) =
-            (Moment { index, row: claim.at.row, time_ms: reading.time_ms }, rule.figure(measured));
+        let time_ms = if self.is_postdated() { claim.at.time_ms } else { reading.time_ms };
+        let (at, figure) = (Moment { index, row: claim.at.row, time_ms }, rule.figure(measured));
         let gauge = rule.agree.is_none().then_some(reading.sensor);
         let mut draft = Draft { gauge, at, ..claim.clone() };
         if rule.take == Take::Latest && !claim.clears.is_empty() {
@@ -163,7 +168,7 @@ impl<'a> Case<'a> {
             let record = Record { index, logged: LogTime::NONE, payload: &Payload::Reading(reading) };
             let alert = Watch::new(rule.clone(), 0).take(record).pop().ok_or_else(not_raised)?;
             draft = self.draft(Alert { at, updates: draft.updates, ..alert });
-            if draft.updates.is_empty() {
+            if draft.updates.is_empty() && !self.is_postdated() {
                 return self.compare(&draft).map(|()| Support::Whole);
             }
         }
@@ -173,6 +178,16 @@ impl<'a> Case<'a> {
     /// Whether its gauge had been suspended by then, so that its one reading may have raised nothing.
     pub fn follows_suspension(&self, book: &Book) -> bool {
         book.suspensions(0).any(|it| it.gauge == self.tipping.entry.sensor() && it.index < self.tipping.index)
+    }
+
+    /// Whether it says that it is an edited rule's alert, which had to be dated after an all-clear.
+    fn is_postdated(&self) -> bool {
+        let claim = &self.received.claim;
+        let reading = self.tipping.entry.readings().nth(claim.at.row.into());
+        claim.from().is_none()
+            && claim.clears.is_empty()
+            && self.rule.take != Take::Silence
+            && reading.is_some_and(|it| it.time_ms < claim.at.time_ms)
     }
 
     /// The run that it is compared with.
@@ -224,7 +239,13 @@ impl Replay {
                 found: BTreeMap::new(),
                 inherits: false,
                 lineage: None,
+                postdated: Vec::new(),
             });
+            run.postdated.extend(case.is_postdated().then_some((
+                claim.at,
+                case.tipping.entry.sensor(),
+                false,
+            )));
             run.inherits |= claim.from().is_none();
             run.found.extend(
                 claim.clears.iter().chain(&claim.updates).chain([&claim.at]).map(|at| (at.place(), None)),
@@ -293,14 +314,18 @@ impl Replay {
 
     fn run(&mut self, stretches: Vec<Stretch>) {
         for stretch in stretches {
-            for ((.., start), Run { watch, latest, disordered, found, lineage, .. }) in &mut self.runs {
+            for ((.., start), Run { watch, latest, disordered, found, lineage, postdated, .. }) in
+                &mut self.runs
+            {
                 if let Some((lineage, documents)) = lineage {
                     let all = lineage.take(stretch.clone());
                     documents.extend(all.into_iter().filter(|it| found.contains_key(&it.at.place())));
                 }
+                let mut reached_ms = stretch.time.unix_ms().unwrap_or(0);
                 let documents = stretch.run_and_look(watch, *start, |watch, record| {
                     let (rule, sensor) = (watch.rule(), record.sensor());
                     let Payload::Reading(reading) = record.payload else { return };
+                    reached_ms = reached_ms.max(reading.time_ms);
                     let latest = latest.entry(sensor).or_default();
                     let is_latest = reading.time_ms > *latest;
                     match rule.measured(reading) {
@@ -320,7 +345,13 @@ impl Replay {
                         *found = Some(Found { sensor, documents: Vec::new(), answer, is_orderly, is_latest });
                     }
                 });
+                postdated
+                    .retain(|(at, _, is_over)| *is_over || reached_ms.saturating_add(1_000) < at.time_ms);
                 for document in documents {
+                    for (at, sensor, is_over) in &mut *postdated {
+                        *is_over |=
+                            document.at.place() > at.place() && document.gauge.is_none_or(|it| it == *sensor);
+                    }
                     if let Some(Some(found)) = found.get_mut(&document.at.place()) {
                         found.documents.push(document);
                     }
@@ -334,6 +365,7 @@ impl Replay {
         let is_open = |run: &Run, index: u64| {
             index >= self.dater.dated_until()
                 || run.watch.is_pending(index)
+                || run.postdated.iter().any(|(.., is_over)| !is_over)
                 || run.lineage.as_ref().is_some_and(|(it, _)| it.is_pending(index))
         };
         self.runs.values().all(|run| !run.found.keys().any(|(index, _)| is_open(run, *index)))
@@ -352,13 +384,17 @@ impl Replay {
         if inherited.any(|it| case.compare(&case.draft(it.clone())).is_ok()) {
             return Ok(Support::Whole);
         }
+        if run.postdated.iter().any(|(at, _, is_over)| *at == claim.at && *is_over && case.is_postdated()) {
+            return Err(Mismatch::Over);
+        }
         let found = run.found[&claim.at.place()].as_ref().ok_or(Mismatch::NotRaised(index))?;
         let own = found.documents.iter().find(|it| it.is_all_clear() == is_all_clear);
         let waiting = run.watch.ending_at(index).filter(|it| is_all_clear && it.at.row == claim.at.row);
-        let draft = own.or(waiting).map(|it| case.draft(it.clone()));
+        let at = |it: &Alert| if case.is_postdated() { claim.at } else { it.at };
+        let draft = own.or(waiting).map(|it| case.draft(Alert { at: at(it), ..it.clone() }));
         let Err(mismatch) = draft.as_ref().map_or(Err(Mismatch::NotRaised(index)), |it| case.compare(it))
         else {
-            return Ok(if own.is_some() { Support::Whole } else { Support::Wording });
+            return Ok(if own.is_some() && !case.is_postdated() { Support::Whole } else { Support::Wording });
         };
         // Rules that remember other things can differ in where they give a document. Only disorder makes them differ in
         // its figures, or in whether they hold.

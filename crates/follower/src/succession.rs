@@ -55,31 +55,46 @@ pub(crate) fn has_subject(rule: &Rule, gauge: Option<SensorId>) -> bool {
 
 /// Has a watch go on from what was `told` by this log time. The only documents that follow are those that were missed, and
 /// those that put right which alerts stand. None takes an identifier that is used, since receivers would drop it as a repeat.
+/// Nor is an alert dated before an all-clear that has gone out. `used` gives the places of a subject's documents so far.
 pub(crate) fn succeed(
     watch: &mut Watch,
     Raised { mut last, mut since_start }: Raised,
     (mut told, time): (Standing, LogTime),
-    is_used: impl Fn(&Alert) -> bool,
+    used: impl Fn(Option<SensorId>) -> Vec<(u64, u8)>,
 ) -> Vec<Alert> {
     if time != LogTime::NONE {
         last.extend(watch.pass(time).into_iter().map(|alert| (alert.gauge, alert)));
     }
     // A silence shares its place with the all-clear before it, under another identifier.
     let is_silence = watch.rule().take == Take::Silence;
-    let is_used = |alert: &Alert| !is_silence && is_used(alert);
+    let used = |alert: &Alert| if is_silence { Vec::new() } else { used(alert.gauge) };
+    let is_used = |alert: &Alert| used(alert).contains(&alert.at.place());
     // An alert whose all-clear has gone out under the stand-in's name would never end.
     let ended = since_start.iter().chain(last.values()).filter(|it| is_used(it));
     let ended = BTreeSet::from_iter(ended.flat_map(|it| &it.clears).map(|at| at.place()));
     since_start.retain(|it| !is_silence && !ended.contains(&it.at.place()));
     let missed = since_start.iter().chain(last.values().filter(|it| it.is_all_clear()));
     let mut documents = Vec::from_iter(missed.filter(|it| !is_used(it) && told.add(it)).cloned());
-    for alert in watch.take_over(told).iter().filter_map(|it| last.remove(it)) {
-        if is_used(&alert) { watch.withdraw(&alert) } else { documents.push(alert) }
+    for mut alert in watch.take_over(told).iter().filter_map(|it| last.remove(it)) {
+        if is_used(&alert) {
+            watch.withdraw(&alert);
+            continue;
+        }
+        if let Some(all_clear) = used(&alert).into_iter().max().filter(|it| *it > alert.at.place()) {
+            // Its reading may be from a gauge that the edit has taken out.
+            let is_unread = watch.last().is_none_or(|last| last.place() < all_clear);
+            watch.postdate(&mut alert, time.unix_ms().filter(|_| is_unread).unwrap_or(0));
+        }
+        documents.push(alert);
     }
     Vec::from_iter(watch.endings().filter(|it| is_used(it)).cloned())
         .iter()
         .for_each(|it| watch.withdraw(it));
     documents
+}
+
+fn places(used: &Used, gauge: Option<SensorId>) -> Vec<(u64, u8)> {
+    used.range((gauge, (0, 0))..=(gauge, (u64::MAX, u8::MAX))).map(|(_, place)| *place).collect()
 }
 
 impl Lineage {
@@ -126,8 +141,7 @@ impl Lineage {
                 let (used, rebuilt) = (self.used.clone(), (watch.clone(), raised.clone()));
                 self.slow = Some(Slow { stand_in, used, rebuilt, heirs: Vec::new(), since_ms: None });
             }
-            let is_used = |it: &Alert| self.used.contains(&(it.gauge, it.at.place()));
-            documents = succeed(&mut watch, raised, (told, stretch.time), is_used);
+            documents = succeed(&mut watch, raised, (told, stretch.time), |it| places(&self.used, it));
             self.used.extend(documents.iter().map(|it| (it.gauge, it.at.place())));
             self.in_force = Some(watch);
         }
@@ -166,8 +180,8 @@ impl Slow {
             self.heirs = vec![rebuilt.clone(); 2];
             let after_restart = Raised { last: raised.last.clone(), since_start: Vec::new() };
             for (heir, raised) in self.heirs.iter_mut().zip([after_restart, raised.clone()]) {
-                let is_used = |it: &Alert| self.used.contains(&(it.gauge, it.at.place()));
-                documents.extend(succeed(heir, raised, (self.stand_in.standing(), stretch.time), is_used));
+                let used = |gauge| places(&self.used, gauge);
+                documents.extend(succeed(heir, raised, (self.stand_in.standing(), stretch.time), used));
             }
         }
         documents.extend(own);

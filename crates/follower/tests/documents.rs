@@ -436,3 +436,20 @@ fn a_further_flood_is_an_update_that_names_the_alert_and_is_stored_and_verified_
     let draft = Draft::new(&VALLEY.roster, log.watch.rule(), log.documents[1].clone());
     assert_eq!(borsh::from_slice::<Draft>(&borsh::to_vec(&draft).unwrap()).unwrap(), draft);
 }
+
+#[test]
+fn an_alert_that_is_dated_after_its_reading_is_false_unless_it_follows_an_edit_within_its_flood() {
+    for keys in [LEVEL.into(), format!("{LEVEL}; agree = 2; gauges = {{ gauge-0 = 0, gauge-1 = 1 }}")] {
+        let log = Log::new(&keys).read(1, &[(0, 4.0)]).read(0, &[(0, 4.0), (10, 4.0)]);
+        let log = log.read(1, &[(20, 1.0)]).read(0, &[(20, 1.0), (60, 4.0)]);
+        let alert = log.documents.iter().find(|it| it.at.index == 3).unwrap();
+        let verdict = |seconds: u64, from| {
+            let at = Moment { time_ms: 1_000 * (START_SECONDS + seconds), ..alert.at };
+            log.verdict(&log.xml(&Alert { at, from, ..alert.clone() }))
+        };
+        assert_eq!(
+            [verdict(601, None), verdict(601, Some(0)), verdict(3_601, None)],
+            [Some(Wording), None, None]
+        );
+    }
+}

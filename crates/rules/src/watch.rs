@@ -292,6 +292,17 @@ impl Watch {
         }
     }
 
+    /// Dates an alert that stands at the second after the newest reading of its gauges, or after `floor_ms` if that is later.
+    pub fn postdate(&mut self, alert: &mut Alert, floor_ms: u64) {
+        let own = self.gauges.iter().filter(|(id, _)| self.subject(**id) == alert.gauge);
+        let newest_ms = own.map(|(_, it)| it.present() as u64).fold(floor_ms.max(alert.at.time_ms), u64::max);
+        let at = Moment { time_ms: (newest_ms / 1_000 + 1).saturating_mul(1_000), ..alert.at };
+        let raised = self.known.raised.get_mut(&alert.gauge).into_iter().flatten();
+        raised.filter(|it| **it == alert.at).for_each(|it| *it = at);
+        self.known.inherited.insert(alert.gauge);
+        (alert.at, alert.from) = (at, None);
+    }
+
     /// Whether the reading at this index may yet have a document, once log time has moved on.
     pub fn is_pending(&self, index: u64) -> bool {
         self.ending_at(index).is_some() || self.known.heard.values().any(|it| it.at.index == index)

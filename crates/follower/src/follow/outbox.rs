@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::SensorId;
-use tidewatch_rules::{Alert, Moment, Rule};
+use tidewatch_rules::{Moment, Rule};
 
 use super::wordings::Wordings;
 use crate::cap::Draft;
@@ -82,11 +82,13 @@ impl Outbox {
         self.subjects.values().flat_map(|it| &it.waiting).map(|(draft, _)| draft)
     }
 
-    /// Whether a document has had this one's place, and so its identifier.
-    pub(super) fn has_used(&self, rule: &str, alert: &Alert) -> bool {
-        self.subjects.get(&(rule.into(), alert.gauge)).is_some_and(|it| {
-            it.sent.contains(&alert.at.place_bits()) || it.waiting.iter().any(|(it, _)| it.at == alert.at)
-        })
+    /// The places that a subject's documents have had, and so their identifiers.
+    pub(super) fn used(&self, rule: &str, gauge: Option<SensorId>) -> Vec<(u64, u8)> {
+        let Some(Subject { sent, waiting, .. }) = self.subjects.get(&(rule.into(), gauge)) else {
+            return Vec::new();
+        };
+        let sent = sent.iter().map(|place| Moment::from_bits(*place, 0));
+        sent.chain(waiting.iter().map(|(it, _)| it.at)).map(|at| at.place()).collect()
     }
 
     /// A document that may be sent now. It stays in the outbox until it is [`sent`](Self::sent).

@@ -174,7 +174,7 @@ impl Watches {
             let told = switch.as_mut().and_then(|it| it.told.remove(&name));
             let mut told = told.unwrap_or_else(|| stand_in.standing());
             told.high.retain(|_, it| !cited.belies(it));
-            let mut documents = succeed(&mut watch, raised, (told, time), |it| outbox.has_used(&name, it));
+            let mut documents = succeed(&mut watch, raised, (told, time), |gauge| outbox.used(&name, gauge));
             documents.extend(rest.iter().flat_map(|stretch| stretch.run(&mut watch, 0)));
             if self.time > time {
                 documents.extend(watch.pass(self.time));

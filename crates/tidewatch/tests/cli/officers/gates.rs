@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tidewatch_follower::cap::Received;
 use tidewatch_proof::Roster;
 
 use super::{decide, enrol, say, staffed};
@@ -338,4 +339,36 @@ fn a_rule_that_is_not_edited_stays_clear_through_each_switch_until_its_follower_
     adopt(&site, &beside(1, 3));
     site.nodes.clear();
     expect(&site, &names, UNKNOWN, "");
+}
+
+#[test]
+fn the_alert_of_a_lowered_threshold_is_dated_after_the_all_clear_before_it_with_no_further_reading() {
+    let site = staffed();
+    adopt(&site, &level(0, 4));
+    let names = ["light", "whole"];
+    let _light = follow(&site, "light", "--logged-rules");
+    for level in [2.5, 4.5, 3.0] {
+        site.submit(0, &format!("level={level}"));
+        thread::sleep(Duration::from_secs(1));
+    }
+    documents(&site, "light", 2);
+    adopt(&site, &level(0, 2));
+    documents(&site, "light", 3);
+    thread::sleep(Duration::from_secs(1));
+    site.submit(0, "level=1");
+
+    let _whole = follow(&site, "whole", "--logged-rules --whole-log");
+    let paths =
+        names.map(|name| Vec::from_iter(documents(&site, name, 4).iter().map(|it| format!("{name}/{it}"))));
+    let claim = |path: &String| Received::parse(&site.read(path)).unwrap().claim;
+    let [light, whole] = paths.each_ref().map(|all| Vec::from_iter(all.iter().map(claim)));
+    assert_eq!(light, whole);
+    let [lowered, _, ended, last] = &light[..] else { panic!("{light:?}") };
+    assert!(ended.at.time_ms < lowered.at.time_ms && lowered.at.time_ms <= last.at.time_ms, "{light:?}");
+    assert_eq!(last.clears, [lowered.at]);
+    site.run("evidence r --out night.json", "");
+    for sources in ["verify", "verify --offline night.json"] {
+        site.run(&format!("{sources} {}", paths[0].join(" ")), "");
+    }
+    assert_eq!(site.output(&format!("verify --rules next.toml {}", paths[0][0]), "").status.code(), Some(3));
 }
