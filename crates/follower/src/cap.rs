@@ -79,6 +79,25 @@ pub struct Received {
     pub(crate) elements: Vec<Element>,
 }
 
+/// What a document's identifier says.
+pub struct Identifier<'a> {
+    /// The rule's name.
+    pub rule: &'a str,
+    /// Whether it is that of an alert of silence.
+    pub is_silence: bool,
+    /// The reading that tipped the rule.
+    pub tipped: Tipped,
+}
+
+/// How an identifier names a reading.
+#[derive(Clone, Copy)]
+pub enum Tipped {
+    /// By its index and row.
+    At(u64, u8),
+    /// By its gauge, since it is not in the log.
+    NotSaved(SensorId),
+}
+
 /// A document that no follower can have written.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("this is not a follower's CAP alert: {0}")]
@@ -448,12 +467,20 @@ pub(crate) fn identifier(roster: &Roster, rule: &Rule, at: Moment, is_alert: boo
     format!("tidewatch-{}-{index}-{}{suffix}", hex::encode(&roster.params().network[..4]), rule.name)
 }
 
-/// The rule and the index that an identifier of this valley names.
-pub fn named_by<'a>(roster: &Roster, identifier: &'a str) -> Option<(&'a str, u64)> {
-    let own =
-        identifier.strip_prefix(&format!("tidewatch-{}-", hex::encode(&roster.params().network[..4])))?;
-    let (place, rule) = own.split_once('-')?;
-    Some((rule.strip_suffix(".silent").unwrap_or(rule), place.split('.').next()?.parse().ok()?))
+impl<'a> Identifier<'a> {
+    /// Reads one of this valley.
+    pub fn parse(roster: &Roster, text: &'a str) -> Option<Self> {
+        let own = text.strip_prefix(&format!("tidewatch-{}-", hex::encode(&roster.params().network[..4])))?;
+        let (place, rule) = own.split_once('-')?;
+        let tipped = match place.strip_prefix("notsaved.").and_then(|it| it.split_once('.')) {
+            Some((gauge, number)) => {
+                number.parse::<u64>().and(gauge.parse()).ok().map(SensorId).map(Tipped::NotSaved)
+            }
+            None => place_in(text).map(|(index, row)| Tipped::At(index, row)),
+        };
+        let silent = rule.strip_suffix(".silent");
+        Some(Self { rule: silent.unwrap_or(rule), is_silence: silent.is_some(), tipped: tipped? })
+    }
 }
 
 fn headline(rule: &Rule, cleared: bool) -> String {

@@ -1,8 +1,8 @@
 //! An officer's statement, as the page shows it.
 
 use serde::Serialize;
-use tidewatch_follower::cap::named_by;
-use tidewatch_proof::{Act, Effect, Roster, SensorId, Statement};
+use tidewatch_follower::cap::{Identifier, Tipped};
+use tidewatch_proof::{Act, Effect, Entry, Roster, SensorId, Statement};
 use tidewatch_store::Reader;
 
 /// Longer texts are cut. `tidewatch officer log` has them whole.
@@ -37,14 +37,18 @@ impl Said {
         if let Effect::Void(why) = act.effect {
             what = format!("{what}, with no effect, since {why}");
         }
-        let alert = alert.filter(|_| act.effect == Effect::Holds).map(|name| match named_by(roster, name) {
-            Some((rule, index)) => Named { rule: cut(rule), reading: Some(index) },
-            None => Named { rule: cut(name), reading: None },
-        });
+        let alert =
+            alert.filter(|_| act.effect == Effect::Holds).map(|name| match Identifier::parse(roster, name) {
+                Some(Identifier { rule, tipped: Tipped::At(index, _), .. }) => {
+                    Named { rule: cut(rule), reading: Some(index) }
+                }
+                _ => Named { rule: cut(name), reading: None },
+            });
         let tipping = || {
             let index = alert.as_ref()?.reading.filter(|index| *index < act.index)?;
-            Some(log.range(index..index + 1).ok()?.entries.pop()?.sensor())
+            log.range(index..index + 1).ok()?.entries.pop().filter(Entry::has_readings).map(|it| it.sensor())
         };
+        let is_gauge = |id: &SensorId| roster.sensor(*id).is_some_and(|it| !it.officer);
         let about =
             if let Effect::Enacts(it) = &act.effect { Some(&it.statement) } else { act.statement.as_ref() };
         Self {
@@ -53,7 +57,7 @@ impl Said {
             officer: act.officer,
             what,
             words: cut(words),
-            gauge: about.and_then(Statement::gauge).or_else(tipping),
+            gauge: about.and_then(Statement::gauge).or_else(tipping).filter(is_gauge),
             is_acknowledgement: matches!(act.statement, Some(Statement::Acknowledgement { .. })),
             alert,
         }

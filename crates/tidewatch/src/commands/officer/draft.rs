@@ -1,13 +1,15 @@
 //! From an officer's words on the command line to a statement.
 
 use std::io::{self, IsTerminal};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use tidewatch_proof::{Correction, Kind, Roster, SensorId, Statement, redact};
+use anyhow::{Context, ensure};
+use tidewatch_client::Reader;
+use tidewatch_proof::{Correction, Kind, SensorId, Statement};
 use tidewatch_rules::Rules;
 
+use super::naming::name_alert;
 use super::sign::Signer;
 use super::{Minutes, words};
 use crate::commands::follow::load_rules;
@@ -139,19 +141,23 @@ impl Draft {
             | Self::Propose { reasoned, .. }
             | Self::Correct(Correct { reasoned, .. }) => &reasoned.signer,
         };
-        signer.say(|minutes| self.statement(minutes)).await
+        signer.say(async |minutes, reader| self.statement(minutes, reader).await).await
     }
 
-    fn statement(&self, minutes: &Minutes) -> anyhow::Result<Statement> {
+    async fn statement(&self, minutes: &Minutes, reader: &Reader) -> anyhow::Result<Statement> {
         let roster = &minutes.roster;
         Ok(match self {
-            Self::Ack { alert, note, .. } => {
-                Statement::Acknowledgement { alert: name_alert(minutes, alert)?, note: note.clone() }
-            }
+            Self::Ack { alert, note, .. } => Statement::Acknowledgement {
+                alert: name_alert(minutes, reader, alert).await?,
+                note: note.clone(),
+            },
             Self::Gate { gate, position, alert, note, .. } => Statement::Movement {
                 gate: gate.clone(),
                 position: position.clone(),
-                alert: alert.as_ref().map(|it| name_alert(minutes, it)).transpose()?,
+                alert: match alert {
+                    Some(alert) => Some(name_alert(minutes, reader, alert).await?),
+                    None => None,
+                },
                 note: note.clone(),
             },
             Self::Note { text, .. } => Statement::Note { text: text.clone() },
@@ -212,28 +218,4 @@ fn approval(minutes: &Minutes, index: u64, is_read: bool) -> anyhow::Result<Stat
         ensure!(answer.is_some_and(|answer| answer.trim() == "yes"), "nothing was signed");
     }
     Ok(Statement::Approval { proposal: proposal.digest })
-}
-
-/// An identifier must be of this valley. A rule's name is checked if the log has the rules.
-fn name_alert(Minutes { roster, book, .. }: &Minutes, given: &str) -> anyhow::Result<String> {
-    let file = Path::new(given).file_name().and_then(|name| name.to_str()?.strip_suffix(".xml"));
-    let (name, rules) =
-        (file.unwrap_or(given), book.rules().and_then(|(text, _)| Rules::from_toml(text, roster).ok()));
-    let names = Vec::from_iter(rules.iter().flat_map(|it| &it.rules).map(|rule| &*rule.name));
-    if names.contains(&name) || is_identifier(roster, name) {
-        return Ok(name.into());
-    }
-    ensure!(!name.starts_with("tidewatch-"), "{} is no alert of this valley", redact::quoted(name));
-    if rules.is_some() {
-        bail!(
-            "{} is no alert's identifier, and none of the rules: {}",
-            redact::quoted(name),
-            names.join(", ")
-        );
-    }
-    Ok(name.into())
-}
-
-fn is_identifier(roster: &Roster, name: &str) -> bool {
-    name.starts_with(&format!("tidewatch-{}-", hex::encode(&roster.params().network[..4])))
 }

@@ -1,6 +1,7 @@
 //! What a duty officer says, and what all of them have said.
 
 mod draft;
+mod naming;
 mod sign;
 mod view;
 pub(super) mod words;

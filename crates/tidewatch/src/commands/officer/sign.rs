@@ -41,7 +41,7 @@ impl Signer {
     /// Signs what `draft` makes of the log so far, unless that would have no effect.
     pub(super) async fn say(
         &self,
-        draft: impl FnOnce(&Minutes) -> anyhow::Result<Statement>,
+        draft: impl AsyncFnOnce(&Minutes, &Reader) -> anyhow::Result<Statement>,
     ) -> anyhow::Result<()> {
         if let Some(path) = self.receipt.as_ref().filter(|path| path.exists()) {
             bail!("{} exists, and may be an earlier receipt: give another --receipt", path.display());
@@ -57,7 +57,7 @@ impl Signer {
             "no quorum of nodes has shown the log's present end and time, so nothing was signed: see `tidewatch status`",
         )?;
         let officer = find_officer(&minutes, &secret)?;
-        let entries = sign(&minutes, officer, &secret, &draft(&minutes)?)?;
+        let entries = sign(&minutes, officer, &secret, &draft(&minutes, &reader).await?)?;
         let receipts = self.save(&reader, &entries).await?;
         let index = receipts.last().expect("a statement has a sheet").index;
         let written = self.write(&receipts);

@@ -1,6 +1,9 @@
 //! The shift's alerts, and who has answered them, as the page is given them.
 
+use std::time::UNIX_EPOCH;
+
 use serde_json::{Value, json};
+use tidewatch_proof::{SensorId, SensorSecret, Sheet, Statement, secret_file};
 
 use super::gates::{adopt, documents, expect_on_the_page, follow, level};
 use super::{say, staffed};
@@ -65,4 +68,51 @@ fn new_rules_add_no_alerts_to_the_past_and_raise_and_end_those_of_the_present() 
     expect_alerts(&site, &json!([[0, true, false]]));
     adopt(&site, &level(0, 3));
     expect_alerts(&site, &json!([[0, false, false]]));
+}
+
+#[test]
+fn an_identifier_of_no_alert_is_refused_and_the_page_names_no_gauge_for_one_that_is_in_the_log() {
+    let site = staffed();
+    let approval = adopt(&site, &level(0, 3));
+    let _follower = follow(&site, "gate", "--logged-rules");
+    let [low, other, high] = [(0, 1), (1, 4), (0, 4)]
+        .map(|(gauge, level)| site.submit(gauge, &format!("level={level}"))["index"].as_u64().unwrap());
+    let valley = &documents(&site, "gate", 1)[0][.."tidewatch-00000000".len()];
+    for (rest, why) in [
+        (format!("{}-r", high + 1), "no such reading"),
+        (format!("{approval}-r"), "no such reading"),
+        (format!("{high}.02-r"), "no such reading"),
+        (format!("{high}0000-r"), "has not reached"),
+        (format!("{low}-r"), "raises no alert"),
+        (format!("{other}-r"), "raises no alert"),
+        (format!("{high}-r.silent"), "raises no alert"),
+        (format!("{high}-s"), "never had a rule"),
+        ("notsaved.1.7-r".into(), "has no gauge 1"),
+        ("r".into(), "no alert of this valley"),
+    ] {
+        for words in ["ack", "gate sluice closed --alert"] {
+            let complaint = site.fail(&format!("officer {words} {valley}-{rest} --key ann.key"), "");
+            assert!(complaint.contains(why), "{rest}: {complaint}");
+        }
+    }
+    say(&site, "ann", &format!("ack {valley}-notsaved.0.7-r"));
+
+    // Another program can sign anything.
+    let secret = SensorSecret::from_seed(secret_file::read(&site.path("bob.key")).unwrap());
+    let mut last = 2; // The sheets of the approval.
+    let ack =
+        |index| Statement::Acknowledgement { alert: format!("{valley}-{index}-r"), note: String::new() };
+    let unknown = Statement::Resumption { gauge: SensorId(999), reason: "back".into() };
+    for statement in [ack(high + 1), ack(approval), unknown, ack(high)] {
+        let (bytes, now_ms) =
+            (statement.to_bytes().unwrap(), UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+        for sheet in Sheet::cut(&bytes, SensorId(9), last, now_ms) {
+            let entry = secret.sign(&site.valley.roster.params().network, &sheet).unwrap();
+            site.run(&format!("submit --entry {}", hex::encode(entry.bytes())), "");
+            last = entry.number();
+        }
+    }
+    expect_alerts(&site, &json!([[0, true, true]]));
+    let said = site.get(0, "/page/shift.json")["said"].take();
+    assert_eq!(Value::from_iter((0..4).map(|it| said[it]["gauge"].clone())), json!([0, null, null, null]));
 }
