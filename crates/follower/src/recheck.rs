@@ -376,6 +376,22 @@ impl Replay {
         case.run(self.from).1
     }
 
+    /// Whether a [mismatch](Self::judge) over evidence that begins at this index is one over the log. Evidence need not
+    /// hold the marks that a silence rests on.
+    pub fn is_conclusive(&self, case: &Case<'_>, from: u64) -> bool {
+        let is_reached = self.runs[&case.run(self.from)].found[&case.received.claim.at.place()].is_some();
+        is_reached && from <= self.start(case) && case.rule.take != Take::Silence
+    }
+
+    /// Whether it gives any document with that one's identifier, which no later version of the rule can then have.
+    pub fn has_taken(&self, case: &Case<'_>) -> bool {
+        let (claim, run) = (&case.received.claim, &self.runs[&case.run(self.from)]);
+        match run.lineage.as_ref().filter(|_| claim.from().is_none()) {
+            Some((_, documents)) => documents.iter().any(|it| it.at.place() == claim.at.place()),
+            None => run.found[&claim.at.place()].as_ref().is_some_and(|it| !it.documents.is_empty()),
+        }
+    }
+
     /// Compares one of its documents with what the log gives.
     pub fn judge(&self, case: &Case<'_>) -> Result<Support, Mismatch> {
         let (claim, run) = (&case.received.claim, &self.runs[&case.run(self.from)]);

@@ -453,3 +453,20 @@ fn an_alert_that_is_dated_after_its_reading_is_false_unless_it_follows_an_edit_w
         );
     }
 }
+
+#[test]
+fn evidence_refutes_only_if_it_runs_from_a_documents_first_index_to_its_reading_and_never_a_silence() {
+    let log = Log::new(LEVEL).read(0, &[(0, 1.0), (1, 4.0)]);
+    let (received, tipping) = (Received::parse(&log.xml(&log.documents[0])).unwrap(), log.receipt(3));
+    let is_conclusive = |rules: &Rules, from, end: usize| {
+        let case = Case::new(&VALLEY.roster, rules, &received, &tipping).unwrap();
+        let mut replay = Replay::new(&[case], 0);
+        replay.take(log.entries[..end].to_vec(), true);
+        replay.is_conclusive(&case, from)
+    };
+    assert_eq!(
+        [(0, 6), (1, 6), (0, 3)].map(|(from, end)| is_conclusive(&log.rules, from, end)),
+        [true, false, false]
+    );
+    assert!(!is_conclusive(&Log::new("kind = 'level'; take = 'silence'; above = 1").rules, 0, 6));
+}

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use anyhow::Context;
 use tidewatch_client::{ReadError, Reader};
 use tidewatch_follower::cap::Received;
-use tidewatch_follower::recheck::{Case, Replay, Support};
+use tidewatch_follower::recheck::{Case, Mismatch, Replay, Support};
 use tidewatch_proof::{Book, Evidence, Roster};
 use tidewatch_rules::Rules;
 
 /// A document whose receipts are verified.
 pub struct Alert {
-    name: String,
+    pub(crate) name: String,
     pub(crate) received: Received,
     checked: Checked,
     /// What is said of the log's own rules, if those were tried.
@@ -23,6 +23,8 @@ enum Checked {
     Receipts,
     /// With why the log was not read.
     Wording(String),
+    /// The log was not read, and evidence that lacks a part of it gives otherwise.
+    Doubted(Mismatch),
     /// The log neither gives it nor belies it.
     Possible,
     /// All of it follows from its one reading, and the log was not read.
@@ -48,8 +50,9 @@ pub(crate) async fn recheck(
     alerts: Vec<&mut Alert>,
     (roster, rules, book): (&Arc<Roster>, &Rules, Result<&Book, &String>),
     versions: &[(u64, Rules)],
-    Sources { reader, evidence, from, .. }: &Sources<'_>,
+    sources: &Sources<'_>,
 ) -> anyhow::Result<()> {
+    let Sources { reader, from, .. } = sources;
     let (reader, mut tipped) =
         (reader.as_ref().ok_or_else(|| String::from("--offline was given")), Vec::new());
     for Alert { name, received, checked, .. } in
@@ -64,17 +67,16 @@ pub(crate) async fn recheck(
         let why = || format!("{name}: the alert does not follow from these rules");
         let case = Case::new(roster, rules, received, tipping).with_context(why)?;
         let is_alone = case.alone().with_context(why)? == Support::Whole;
-        let by_evidence = |evidence: &&Evidence| {
-            let mut replay = Replay::new(&[case], *from).through(versions).heeding(book.ok()?);
-            replay.take_evidence(evidence).filter(|_| replay.judge(&case) == Ok(Support::Whole))
-        };
-        if let Some(start) = evidence.iter().find_map(by_evidence) {
-            **checked = Checked::Evident(start);
+        let evident = Vec::from_iter(book.iter().flat_map(|book| sources.replays(case, book, versions)));
+        if let Some((_, start)) = evident.iter().find(|(it, _)| it.judge(&case) == Ok(Support::Whole)) {
+            **checked = Checked::Evident(*start);
         } else if is_alone && !book.is_ok_and(|book| case.follows_suspension(book)) {
             **checked = Checked::Alone;
         } else {
             cases.push(case);
-            open.push((name, checked));
+            let against =
+                |(it, start): &(Replay, u64)| Some((it.is_conclusive(&case, *start), it.judge(&case).err()?));
+            open.push((name, checked, evident.iter().filter_map(against).max_by_key(|it| it.0)));
             sealed = sealed.max(tipping.seal.head.size);
         }
     }
@@ -84,17 +86,51 @@ pub(crate) async fn recheck(
         read(&mut replay, reader, sealed).await.map_err(|it| it.to_string())
     };
     let read = read.await;
-    for (case, (name, checked)) in cases.iter().zip(open) {
+    for (case, (name, checked, against)) in cases.iter().zip(open) {
         let why = || {
             format!("{name}: the alert does not follow from the log, read from index {}", replay.start(case))
         };
         **checked = match &read {
-            Err(why) => Checked::Wording(why.clone()),
+            Err(why) => match against {
+                Some((true, mismatch)) => {
+                    return Err(mismatch)
+                        .context(format!("{name}: the alert does not follow from the evidence"));
+                }
+                Some((false, mismatch)) => Checked::Doubted(mismatch),
+                None => Checked::Wording(why.clone()),
+            },
             Ok(()) if replay.judge(case).with_context(why)? == Support::Whole => Checked::Whole,
             Ok(()) => Checked::Possible,
         };
     }
     Ok(())
+}
+
+impl Sources<'_> {
+    /// A document's rule over each evidence that has its gauges, with the index at which that begins.
+    fn replays(&self, case: Case<'_>, book: &Book, versions: &[(u64, Rules)]) -> Vec<(Replay, u64)> {
+        let replay = |evidence: &&Evidence| {
+            let mut replay = Replay::new(&[case], self.from).through(versions).heeding(book);
+            replay.take_evidence(evidence).map(|start| (replay, start))
+        };
+        self.evidence.iter().filter_map(replay).collect()
+    }
+
+    /// Whether evidence proves that the last of these `versions` gave a document with this one's identifier.
+    pub(crate) fn show_taken(
+        &self,
+        alert: &Alert,
+        roster: &Roster,
+        book: &Book,
+        versions: &[(u64, Rules)],
+    ) -> bool {
+        let parts = versions.last().zip(alert.received.receipts.first());
+        let case = parts.and_then(|((_, rules), it)| Case::new(roster, rules, &alert.received, it).ok());
+        case.is_some_and(|case| {
+            let all = self.replays(case, book, versions);
+            all.iter().any(|(it, start)| it.is_conclusive(&case, *start) && it.has_taken(&case))
+        })
+    }
 }
 
 async fn read(replay: &mut Replay, reader: &Reader, sealed: u64) -> Result<(), ReadError> {
@@ -148,6 +184,10 @@ impl Alert {
                 "UNVERIFIED {name}: its receipts hold, and its wording is that of the rule {rule}. That the rule began or \
                  ceased to hold there, and its description, references and choice of receipts, were not checked. \
                  They need the log, which was not read: {why}"
+            ),
+            Checked::Doubted(mismatch) => format!(
+                "UNVERIFIED {name}: the evidence does not bear it out: {mismatch}. That does not prove it false, since the \
+                 evidence lacks a part of the log that the rule {rule} may have read. The nodes can tell."
             ),
             Checked::Possible => format!(
                 "UNVERIFIED {name}: the log so far does not give this {kind} under the rule {rule}, nor does it belie it. \

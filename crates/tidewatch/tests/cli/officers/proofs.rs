@@ -101,7 +101,7 @@ fn an_old_alert_verifies_with_no_file_and_no_evidence_can_hide_a_statement() {
     for (files, code, text) in [
         (format!("night.json {alert}"), 0, "the log's version 1"),
         (format!("--rules own.toml night.json {alert}"), 0, "over the evidence"),
-        ("night.json forged.xml".into(), 3, "UNVERIFIED forged.xml"),
+        ("night.json forged.xml".into(), 1, ""),
         (alert.clone(), 3, "--offline"),
         (format!("without-ann.json {alert}"), 3, "LACKS officers' statements"),
         ("cut.json".into(), 1, ""),
@@ -205,4 +205,47 @@ fn a_silence_verifies_offline_by_the_marks_that_show_the_valley_at_work() {
     site.nodes.clear();
     site.run(&format!("verify --offline night.json {all}"), "");
     assert_eq!(site.output(&format!("verify --offline bare.json {all}"), "").status.code(), Some(3));
+}
+
+#[test]
+fn a_forgery_is_false_where_the_rules_or_the_evidence_prove_that_and_no_true_document_is() {
+    let site = staffed();
+    let rule = |above| {
+        format!("gauges = {{ gauge-0 = 0, gauge-1 = 1 }}; agree = 2; kind = 'level'; above = {above}")
+    };
+    adopt(&site, &rule(3));
+    let _follower = follow(&site, "gate", "--logged-rules");
+    site.submit(0, "level=2.5");
+    site.submit(1, "level=2.5");
+    site.run("evidence r --out early.json", "");
+    adopt(&site, &rule(2));
+    site.write("read-back.xml", &site.read(&format!("gate/{}", documents(&site, "gate", 1)[0])));
+    site.submit(0, "level=1");
+    documents(&site, "gate", 2);
+    site.submit(0, "level=3.5");
+    let alert = site.read(&format!("gate/{}", documents(&site, "gate", 3)[2]));
+    site.run("evidence r --out night.json", "");
+    site.run("evidence gauge-2 --out statements.json", "");
+
+    site.write("true.xml", &alert);
+    site.write("figure.xml", &alert.replace("(3.5 m)", "(9.5 m)"));
+    site.write("words.xml", &alert.replace("<headline>r", "<headline>Open the gate"));
+    site.write("other.xml", &alert.replace("<value>r<", "<value>s<"));
+    for (words, code, text) in [
+        ("true.xml read-back.xml", 0, ""),
+        ("--offline night.json true.xml read-back.xml", 0, ""),
+        ("figure.xml", 1, "(9.5 m)"),
+        ("words.xml", 1, "Open the gate"),
+        ("--offline night.json figure.xml", 1, "(9.5 m)"),
+        ("--offline night.json words.xml", 1, "Open the gate"),
+        ("--offline --rules next.toml night.json figure.xml", 1, "from the evidence"),
+        ("other.xml", 3, "no rule called"),
+        ("--offline early.json statements.json true.xml", 3, "does not prove it false"),
+        ("--offline early.json read-back.xml", 3, "a later version"),
+        ("early.json read-back.xml", 0, "version 2"),
+    ] {
+        let output = site.output(&format!("verify {words}"), "");
+        let said = String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned();
+        assert!(output.status.code() == Some(code) && said.contains(text), "{words}: {said}");
+    }
 }
