@@ -5,7 +5,14 @@ mod old_history;
 mod proofs;
 mod shift;
 
+use std::sync::mpsc;
+
+use axum::Router;
+use axum::http::Uri;
 use serde_json::Value;
+use tidewatch_proof::Roster;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
 
 use crate::changes::{enact, pilot};
 use crate::harness::Site;
@@ -137,4 +144,24 @@ fn a_second_officer_sees_what_would_change_and_every_version_stays_readable() {
         (site.read("rules.toml"), first)
     );
     assert!(site.run("officer status", "").contains("version 2, signed by bob and ann"));
+}
+
+#[test]
+fn a_node_that_hangs_is_asked_for_no_history_even_if_it_is_home() {
+    let (site, runtime, (tell, asked)) = (staffed(), Runtime::new().unwrap(), mpsc::channel());
+    let hung = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let own = Roster::from_toml(&site.read("nodes.toml")).unwrap().nodes()[0].http.to_string();
+    let front = format!("http://{}\"", hung.local_addr().unwrap());
+    site.write("hung.toml", &site.read("roster.toml").replace(&format!("{own}\""), &front));
+    let hang = move |uri: Uri| {
+        tell.send(uri.path().to_owned()).ok();
+        std::future::pending::<()>()
+    };
+    runtime.spawn(axum::serve(hung, Router::new().fallback(hang)).into_future());
+    for (officer, home) in [("ann", 0), ("bob", 1), ("ann", 2), ("bob", 3)] {
+        say(&site, officer, &format!("note hello --roster hung.toml --node {home}"));
+        site.run(&format!("officer status --roster hung.toml --node {home}"), "");
+    }
+    let asked = Vec::from_iter(asked.try_iter());
+    assert!(!asked.is_empty() && asked.iter().all(|it| !it.contains("/sensors/")), "{asked:?}");
 }

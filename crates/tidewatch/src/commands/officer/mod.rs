@@ -56,7 +56,7 @@ impl Args {
 
 impl Minutes {
     async fn read(connect: &Connect) -> anyhow::Result<Self> {
-        let reader = connect.reader(connect.roster()?, None)?;
+        let reader = connect.reader(connect.roster()?, None)?.asking_those_that_answer().await;
         super::roster::ask_around(&reader).await?;
         let statements = reader.statements().await.context("cannot read the officers' statements")?;
         Ok(Self::of(&reader, &statements))

@@ -52,7 +52,7 @@ impl Signer {
             self.key.display()
         );
         let secret = SensorSecret::from_seed(secret_file::read(&self.key)?);
-        let reader = self.connect.reader(self.connect.roster()?, None)?;
+        let reader = self.connect.reader(self.connect.roster()?, None)?.asking_those_that_answer().await;
         let minutes = timeout(self.timeout, current(&reader)).await.ok().context(
             "no quorum of nodes has shown the log's present end and time, so nothing was signed: see `tidewatch status`",
         )?;
