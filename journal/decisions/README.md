@@ -186,6 +186,7 @@ In the order of their writing: the later ones revise the earlier.
 | [gossip-between-sites](gossip-between-sites.md) | How does gossip cross a shared link only a few times, and what do liars who own a site cost? |
 | [flooded-backhauls](flooded-backhauls.md) | Why did a flooded backhaul stop a valley with sites? |
 | [officers-statements](officers-statements.md) | How do rules, maintenance and corrections get into the log, so that no stolen key can open a gate? |
+| [a-change-of-rules-in-the-duty-room](a-change-of-rules-in-the-duty-room.md) | What do gates, receivers of documents and `verify` see when officers change one threshold? |
 | [overflowing-rounds](overflowing-rounds.md) | Why does a flood fall off a cliff when processors fill? |
 | [skimming](skimming.md) | Does a node need a step for every datagram? |
 | [fewer-ways](fewer-ways.md) | Can a round take fewer datagrams, and what is the work when cores are full? |
