@@ -33,6 +33,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
+use rustix::process::{Resource, getrlimit};
 use tidewatch_client::{Http, SealCache};
 use tidewatch_proof::{Entry, NodeId, Valley};
 use tokio::runtime::Runtime;
@@ -69,6 +70,8 @@ const RUN_UP: Duration = Duration::from_millis(500);
 /// thread no more time than it gives a node, and a node's sensors take about a sixteenth of that.
 const WORKERS_MAX: usize = 16;
 const NODES_PER_SENSOR_THREAD: usize = 8;
+/// What the drill keeps open for a node besides the sensors' connections: its pipes, and a reader's connections.
+const FILES_PER_NODE: usize = 4;
 
 /// Where and when a drill runs.
 #[derive(Debug, Clone, clap::Args)]
@@ -163,7 +166,8 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Record> {
     let radios = Radios::new(scenario, sign.clone(), seals.clone());
     let mut errands = Errands::default();
     // One stretch for each thread, so that no single one has all the signing to do.
-    let threads = stage.runtime.metrics().num_workers().max(machines.here().len() / NODES_PER_SENSOR_THREAD);
+    let wanted = sensor_threads(machines.here().len(), scenario.nodes, getrlimit(Resource::Nofile).current);
+    let threads = stage.runtime.metrics().num_workers().max(wanted);
     for stretch in machines.stretches(threads) {
         let inbox = errands.add(stretch.clone());
         let load = Load::new(scenario, stretch, sign.clone(), epoch.as_millis() as u64);
@@ -248,6 +252,13 @@ impl Stage {
     }
 }
 
+/// The threads for the sensors of the nodes that are `here`. Each may come to hold a connection to every node of the valley,
+/// so there are no more than the limit of open `files` allows.
+fn sensor_threads(here: usize, nodes: usize, files: Option<u64>) -> usize {
+    let files = files.map_or(usize::MAX, |it| it as usize);
+    (here / NODES_PER_SENSOR_THREAD).min(files.saturating_sub(here * FILES_PER_NODE) / nodes)
+}
+
 fn signer(valley: Valley, seed: [u8; 32]) -> Sign {
     let network = valley.roster.params().network;
     Arc::new(move |payload| {
@@ -263,4 +274,17 @@ fn signer(valley: Valley, seed: [u8; 32]) -> Sign {
 
 pub(crate) fn since_1970() -> Duration {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sensors_connections_fit_the_limit_of_open_files() {
+        assert_eq!(sensor_threads(1000, 1000, Some(20_000)), 16);
+        assert_eq!(sensor_threads(1000, 1000, Some(1024)), 0);
+        assert_eq!(sensor_threads(1000, 1000, Some(524_288)), 125);
+        assert_eq!(sensor_threads(1000, 1000, None), 125);
+    }
 }
