@@ -158,7 +158,7 @@ func (d *duty) checkStated(e *event) {
 		d.expect(TrueMinutes, hasEffect && d.isTold(said[0]) && (e.Text == "" || len(own) == 1), e, "it ended well, but the log has %d such statements, or no such effect", len(own))
 	} else {
 		d.remark("an officer was told: %.70s", kit.Shape(e.Failure))
-		mayBeSaved := strings.Contains(e.Failure, "may yet be saved")
+		mayBeSaved := strings.Contains(e.Failure, "may yet be saved") || strings.Contains(e.Failure, "it is saved at index")
 		d.expect(TrueMinutes, len(own) == 0 || len(own) == 1 && (mayBeSaved || own[0].effect == ""), e, "it took effect, though the command said: %s", e.Failure)
 	}
 }

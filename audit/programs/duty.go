@@ -48,7 +48,7 @@ func (p *Programs) followOfficers(kind record.Kind, options ...string) {
 		if isLast = p.isStopping.Load(); isLast {
 			kit.Await(p.Patience(30_000), 50, func() bool { return p.stateIndex(prefix) >= p.SavedEnd() })
 			kit.Sleep(8000) // An all-clear waits for about 5 s.
-			kit.Await(p.Patience(30_000), 100, func() bool { return kind != record.Restless || kit.Files(p.File(hookBookmark)+".webhook/[^.]*") == nil })
+			kit.Await(p.Patience(30_000), 100, func() bool { return kind != record.Restless || kit.Files(p.File(hookBookmark)+".webhook/*.json") == nil })
 		}
 		follower.stop(kit.If(isLast, syscall.SIGTERM, syscall.SIGKILL))
 	}
@@ -159,8 +159,10 @@ func (p *Programs) endDuty() {
 	dice, evidence := p.Dice(9094), p.File("night.json")
 	kit.Check(os.WriteFile(evidence, p.proveMinutes(dice, "most"), 0o644))
 	documents := p.documents(string(record.Whole) + "-alerts")
-	for _, at := range dice.Perm(len(documents))[:min(len(documents), 24)] {
-		p.Run(record.Checked, "verify "+filepath.Base(documents[at]), "verify", "--offline", evidence, documents[at])
+	for _, at := range dice.Perm(len(documents))[:min(len(documents), 64)] {
+		event, _ := p.call(record.Checked, "verify", "--json", "--offline", evidence, documents[at])
+		event.Text, event.Failure, event.Answer = "verify "+filepath.Base(documents[at]), event.Answer.Error, nil
+		p.Record.Add(event)
 	}
 	p.askSeries()
 }
