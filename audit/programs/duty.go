@@ -48,7 +48,9 @@ func (p *Programs) followOfficers(kind record.Kind, options ...string) {
 		if isLast = p.isStopping.Load(); isLast {
 			kit.Await(p.Patience(30_000), 50, func() bool { return p.stateIndex(prefix) >= p.SavedEnd() })
 			kit.Sleep(8000) // An all-clear waits for about 5 s.
-			kit.Await(p.Patience(30_000), 100, func() bool { return kind != record.Restless || kit.Files(p.File(hookBookmark)+".webhook/*.json") == nil })
+			kit.Await(p.Patience(30_000), 100, func() bool {
+				return kind != record.Restless || kit.Files(p.File(hookBookmark)+".webhook/*.json") == nil
+			})
 		}
 		follower.stop(kit.If(isLast, syscall.SIGTERM, syscall.SIGKILL))
 	}

@@ -20,10 +20,12 @@ var began = time.Now()
 // Now is in ms since 1970. It is the wall clock at the start plus the steady clock since, so it never steps back.
 func Now() float64 { return float64(began.UnixMicro()+time.Since(began).Microseconds()) / 1000 }
 
+const partEvents = 4096
+
 // Record takes events from many goroutines, and keeps them in the order in which they ended.
 type Record struct {
 	lock     sync.Mutex
-	events   []Event
+	parts    [][]Event // One list of millions would stop every client for seconds whenever it grew.
 	isEnding bool
 }
 
@@ -32,7 +34,10 @@ func (r *Record) Add(event Event) {
 	r.lock.Lock()
 	defer r.lock.Unlock()
 	if event.At = Now(); !r.isEnding || slices.Contains([]Kind{Final, Kill, Died, Synced}, event.Kind) {
-		r.events = append(r.events, event)
+		if len(r.parts) == 0 || len(r.parts[len(r.parts)-1]) == partEvents {
+			r.parts = append(r.parts, make([]Event, 0, partEvents))
+		}
+		r.parts[len(r.parts)-1] = append(r.parts[len(r.parts)-1], event)
 	}
 }
 
@@ -47,7 +52,7 @@ func (r *Record) End() {
 func (r *Record) Events() []Event {
 	r.lock.Lock()
 	defer r.lock.Unlock()
-	return slices.Clip(r.events)
+	return slices.Concat(r.parts...)
 }
 
 // Append adds events to a file of compressed JSON lines.
