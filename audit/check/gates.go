@@ -82,6 +82,11 @@ func (j *judge) hasSettled(sensor int, isHigh bool, e *event) bool {
 			asked = p.from
 		}
 	}
+	for i, w := range j.weathers { // So it does while the nodes that know better are hidden from its follower.
+		if e.IsMarked && len(w.Weather.Hidden) > 0 && w.At < asked && (i+1 == len(j.weathers) || asked <= j.weathers[i+1].At) {
+			asked = w.At
+		}
+	}
 	saved := len(j.rowsOf(sensor, j.savedBy(asked-stateLifeMs)))
 	if saved == 0 {
 		return false
