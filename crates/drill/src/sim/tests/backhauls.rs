@@ -1,5 +1,6 @@
 //! Backhauls that are full, liars that say so falsely, and sites that come back behind one.
 
+use super::ceiling::Ceiling;
 use super::known_issues::shipped;
 use super::*;
 use crate::report::Report;
@@ -61,6 +62,25 @@ fn a_backhaul_that_cannot_carry_the_load_slows_the_log_and_does_not_stop_it() {
     let rest = "load.sensors = 2000\nnetwork = { loss = 0.15, sites = 4, backhaul_mbit = 3, backhaul_queue_ms = 1000 }";
     let (report, _) = watched(&scenario(20, 8, rest));
     assert!(report.readings.saved == report.readings.signed && report.saved_ms.p99 < 25_000, "{report}");
+}
+
+/// Five rounds are under way before a stamp can come back.
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_shared_link_that_suddenly_narrows_delays_no_reading() {
+    let rest = "named_share = 0.0\nload = { sensors = 6, period_ms = 500 }\nexpect.p99_ms = 3000
+        network = { loss = 0.15, sites = 2, backhaul_mbit = 100, backhaul_queue_ms = 1000 }
+        event = [{ at = 4, do = 'weather', nodes = 'all', backhaul_mbit = 0.5 }]";
+    Ceiling { seeds: 7, late: 7, ms: 7000 }.assert_timely(&scenario(10, 15, rest), &Options::default(), 7);
+}
+
+/// It has no stamps.
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_valley_of_over_48_nodes_finds_a_full_link_in_time() {
+    let rest = "load = { sensors = 6, period_ms = 500 }\nexpect.p99_ms = 3000
+        network = { loss = 0.15, sites = 4, backhaul_mbit = 3, backhaul_queue_ms = 1000 }";
+    Ceiling { seeds: 2, late: 2, ms: 19_000 }.assert_timely(&scenario(60, 8, rest), &Options::default(), 2);
 }
 
 #[test]

@@ -1,7 +1,10 @@
 //! The firmware's gauges behind `[load.link]`.
 
+use std::time::Duration;
+
 use rayon::prelude::*;
 
+use super::ceiling::Ceiling;
 use super::{scenario, simulate};
 use crate::report::Report;
 use crate::scenario::Scenario;
@@ -87,6 +90,15 @@ fn known_issue_five_readings_a_second_are_saved_within_3_s_over_a_slow_and_lossy
     // About one seed in eight takes over 7 s.
     assert!(all[31] <= 7000 && all[39] <= 11_000, "a known miss has grown: {all:?}");
     assert!(all[39] <= 3000, "a slow link breaks the promise: {all:?}");
+}
+
+/// It hands in one datagram of readings for each seal.
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_gauge_that_reports_15_times_a_second_keeps_up_with_slow_seals() {
+    let rest = "load = { sensors = 6, period_ms = 66, link = { delay_ms = 20 } }\nexpect.p99_ms = 3000";
+    let options = Options { sync: Duration::from_millis(200), ..Options::default() };
+    Ceiling { seeds: 3, late: 3, ms: 12_000 }.assert_timely(&scenario(4, 15, rest), &options, 3);
 }
 
 #[test]
