@@ -1,7 +1,7 @@
 //! Backhauls that are full, liars that say so falsely, and sites that come back behind one.
 
 use super::ceiling::Ceiling;
-use super::known_issues::shipped;
+use super::known_issues::{OFTEN, shipped};
 use super::*;
 use crate::report::Report;
 
@@ -44,6 +44,15 @@ fn the_middle_of_a_thin_chain_slows_down_with_the_others() {
         |scene: Scene| most = scene.statuses().filter(|(_, it)| it.shared_queue.is_some()).count().max(most);
     let report = run(&scenario, &Options::default(), &mut note).unwrap().report;
     assert!(most == 7 && report.saved_ms.p50 < 1500, "{most} {report}");
+}
+
+/// About a quarter of the seeds miss.
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_chain_whose_middle_relay_is_full_delays_no_reading() {
+    let mut chain = Scenario { seconds: 10.0, ..shipped("mesh/chain") };
+    chain.network.uplink_mbit = 2.0;
+    Ceiling { seeds: 15, late: 7, ms: 4000 }.assert_timely(&chain, &Options::default(), OFTEN);
 }
 
 /// Only f nodes lay beyond it, so the others went on filling it with repeats, and nothing was saved again.
@@ -130,6 +139,15 @@ fn live_readings_go_before_the_history_of_nodes_that_come_back() {
         event = [{ at = 1, do = 'kill', nodes = 'reach:0.7-1', for = 33 }]";
     let report = simulate(&scenario(13, 42, rest), &Options::default()).report;
     assert!(report.passed, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_a_site_that_comes_back_between_nearly_full_backhauls_delays_no_reading() {
+    let rest = "load.sensors = 4000\nexpect.p99_ms = 3000
+        network = { loss = 0.15, uplink_mbit = 50, sites = 4, backhaul_mbit = 8 }
+        event = [{ at = 1, do = 'kill', nodes = 'reach:0.25-0.5', for = 70 }]";
+    Ceiling { seeds: 3, late: 3, ms: 7000 }.assert_timely(&scenario(20, 85, rest), &Options::default(), 15);
 }
 
 #[test]
