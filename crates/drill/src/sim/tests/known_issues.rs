@@ -303,12 +303,9 @@ fn known_issue_a_false_clock_delays_no_reading_on_full_links() {
     ceiling.assert_timely(&shipped("full-false-clock"), &Options::default(), SOMETIMES);
 }
 
-/// In about one seed of 125, every lane is dismissed twice just after the path has turned long.
 #[test]
-#[should_panic(expected = "a promise of time is missed")]
-fn known_issue_a_liar_cannot_oust_correct_authors_where_the_quorum_needs_a_far_node() {
-    let ceiling = Ceiling { seeds: SOMETIMES, late: 1, ms: 4600 / 2 };
-    ceiling.assert_timely(&shipped("far-ouster"), &Options::default(), SOMETIMES);
+fn a_liar_cannot_oust_correct_authors_where_the_quorum_needs_a_far_node() {
+    assert_timely_with(&shipped("far-ouster"), &Options::default(), SOMETIMES);
 }
 
 #[test]
