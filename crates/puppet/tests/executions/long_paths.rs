@@ -8,7 +8,7 @@ use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
 use tidewatch_puppet::{PARAMS, Puppet, author, head, reading, shards, slot, ticket, timeout_vote};
 
-use crate::{JOINED, NEXT, entered, has_voted_timeout, wait_until};
+use crate::{JOINED, NEXT, certify_round, entered, has_voted_timeout, wait_until};
 
 const FAR_MS: u64 = 600;
 const LATER: Round = NEXT + 8;
@@ -67,6 +67,23 @@ fn a_node_that_has_just_turned_far_sets_orphans_apart_as_soon_as_its_peers_do() 
     let together_ms =
         |peers_trip_ms| afar(Puppet::serving(JOINED), 2500, peers_trip_ms).status().patience.together_ms;
     assert!(together_ms(20) < 100 && together_ms(FAR_MS as u16) > 2 * FAR_MS);
+}
+
+/// Its peers had given up on that round, so it alone echoed the dismissed authors in the next ones, and split a bare quorum.
+#[test]
+fn a_far_node_that_was_late_echoes_no_new_round_until_it_could_have_heard_of_a_dismissal() {
+    let waited = |late_ms| {
+        let (mut node, next) = (afar(Puppet::serving(JOINED), 3000, 10), LATER + OVERLAP);
+        wait_until(&mut node, |node| node.status().round >= LATER);
+        node.wait_ms(late_ms);
+        certify_round(&mut node, LATER);
+        wait_until(&mut node, |node| node.status().round >= next);
+        node.certify(Statement::Seal(head(next - 1, &[])));
+        (0..PARAMS.lanes).for_each(|lane| _ = node.propose((slot(next, lane), 0), Puppet::body(next, &[])));
+        wait_until(&mut node, |node| node.vote(Stage::Echo, slot(next, 0)).is_some())
+    };
+    let [in_time, late] = [FAR_MS, 2 * FAR_MS].map(waited);
+    assert!(in_time < FAR_MS / 10 && (FAR_MS / 2..FAR_MS * 3 / 2).contains(&late), "{in_time} and {late} ms");
 }
 
 /// It stayed with a dead author until the dismissal, by when the other lanes had written their last vertices.
