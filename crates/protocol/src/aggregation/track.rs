@@ -175,7 +175,7 @@ impl Track {
             cx.outbox.send_copy(aggregators.iter().copied(), &vote);
         }
         cx.outbox.send_all(aggregators, &vote);
-        if cx.has_sites() && self.attempts >= STRAY_FROM_ATTEMPT {
+        if cx.has_sites() && (self.attempts >= STRAY_FROM_ATTEMPT || cx.peers.is_shunned_at_home()) {
             let further = self.route.further_roots(self.attempts).take(self.route.roots_each());
             cx.outbox.send_all(self.first_roots(cx).into_iter().chain(further), &vote);
         }
@@ -293,11 +293,14 @@ impl Track {
 mod tests {
     use std::collections::BTreeSet;
 
-    use tidewatch_proof::{Head, Signers};
+    use tidewatch_proof::{Head, Signers, Sites};
 
     use super::*;
     use crate::aggregation::forward;
     use crate::peers::outbox::Outbox;
+    use crate::wire::message::Hop;
+    use crate::wire::vertex::{Body, Edges, Seat, Vertex};
+    use crate::wire::vote::Slot;
 
     const SEAL: Statement = Statement::Seal(Head { round: 1, size: 0, root: [0; 32] });
     const TIMEOUT: Statement = Statement::Timeout { lane: 0, term: 0, round: 1 };
@@ -343,6 +346,29 @@ mod tests {
         assert_eq!(ways(&mut node(64, 43), &SEAL), [8; 3]);
         assert_eq!(ways(&mut Context { is_busy: false, ..node(64, 48) }, &SEAL), [8; 3]);
         assert_eq!(ways(&mut node(31, 31), &SEAL), [6; 3]);
+    }
+
+    /// It waited out two attempts at the liars, by when the valley had dismissed its correct authors.
+    #[test]
+    fn the_first_vote_of_a_node_that_its_site_shuns_leaves_the_site() {
+        let leaves = |feeders: &[u16]| {
+            let mut cx = node(40, 40);
+            cx.set_sites(Sites::numbered((0..40).map(|node| node / 10)).into());
+            let body = Body::new(Edges { base: 0, links: None }, Vec::new(), true);
+            let seat = Seat { slot: Slot { round: 1, lane: 0 }, term: 0, author: cx.me };
+            let (vertex, coded) = Vertex::build(seat, body, 1.0, &cx.params, &*cx.keys);
+            let shard = Message::Shard(Hop::Push, vertex.signed, coded.shard(0).unwrap());
+            for &peer in feeders {
+                cx.now += AUTHOR_TIMEOUT_MIN * 2 / 3;
+                cx.peers.said(NodeId(peer), &shard, cx.now);
+            }
+            Track::new(&mut cx, &SEAL).attempt(&mut cx, &SEAL, VoteSignature([0; 48]));
+            reached(&mut cx).into_iter().any(|peer| !cx.is_home(peer))
+        };
+        assert_eq!(
+            [&[1, 20, 20][..], &[20, 1, 20], &[20, 20, 1], &[1, 1, 1]].map(leaves),
+            [true, false, false, false]
+        );
     }
 
     #[test]

@@ -21,9 +21,10 @@ use tidewatch_proof::{NodeId, Signers, Sites};
 
 use crate::Time;
 use crate::tuning::{
-    AUTHOR_TIMEOUT_MIN, BANNED_FOR, DRAWS_MAX, LIVE_FOR, SILENT_CERTIFICATES, SILENT_FOR, UNLUCKY_ONE_IN,
+    AGGREGATORS_OF_SITES, AUTHOR_TIMEOUT_MIN, BANNED_FOR, DRAWS_MAX, LIVE_FOR, SILENT_CERTIFICATES,
+    SILENT_FOR, UNLUCKY_ONE_IN,
 };
-use crate::wire::message::Message;
+use crate::wire::message::{Hop, Message};
 
 pub(crate) struct Peers {
     me: NodeId,
@@ -45,6 +46,9 @@ pub(crate) struct Peers {
     signers: VecDeque<Signers>,
     voting: usize,
     voting_sites: BTreeSet<usize>,
+    /// When a shard or a certificate was last passed on to this node at home, and when a shard last came from another site.
+    fed_at_home: Time,
+    fed_from_abroad: Time,
 }
 
 impl Peers {
@@ -63,6 +67,8 @@ impl Peers {
             signers: VecDeque::new(),
             voting: nodes,
             voting_sites: BTreeSet::new(),
+            fed_at_home: Time::ZERO,
+            fed_from_abroad: Time::ZERO,
         }
     }
 
@@ -96,6 +102,20 @@ impl Peers {
         if takes_part {
             self.took_part(peer, now);
         }
+        match (message, self.sites.of(peer) == self.sites.of(self.me)) {
+            (Message::Shard(..) | Message::Bare(_), false) => self.fed_from_abroad = now,
+            (Message::Shard(Hop::Repair, ..), true) => {}
+            (Message::Shard(..) | Message::Bare(_) | Message::Certificate(_), true) => self.fed_at_home = now,
+            _ => {}
+        }
+    }
+
+    /// Whether the rest of this node's site passes nothing on to it, though rounds go on. [Certificates](Self::is_carrier)
+    /// show that only some rounds after the liars' last votes, and those rounds may need this node. In a small site a
+    /// node is often the first to be fed, and is its own aggregator anyway.
+    pub(crate) fn is_shunned_at_home(&self) -> bool {
+        self.fed_from_abroad > self.fed_at_home + AUTHOR_TIMEOUT_MIN
+            && self.sites.members(self.sites.of(self.me)).len() > AGGREGATORS_OF_SITES
     }
 
     pub(crate) fn took_part(&mut self, peer: NodeId, now: Time) {
