@@ -184,6 +184,7 @@ In the order of their writing: the later ones revise the earlier.
 | [catching-up-at-home](catching-up-at-home.md) | How does a site that comes back fetch its history only once? |
 | [weak-points](weak-points.md) | How can the margin count links? |
 | [gossip-between-sites](gossip-between-sites.md) | How does gossip cross a shared link only a few times, and what do liars who own a site cost? |
+| [two-tests-restored](two-tests-restored.md) | Why did two fault tests turn red with the new wire, and could the system be mended? |
 | [flooded-backhauls](flooded-backhauls.md) | Why did a flooded backhaul stop a valley with sites? |
 | [officers-statements](officers-statements.md) | How do rules, maintenance and corrections get into the log, so that no stolen key can open a gate? |
 | [a-change-of-rules-in-the-duty-room](a-change-of-rules-in-the-duty-room.md) | What do gates, receivers of documents and `verify` see when officers change one threshold? |

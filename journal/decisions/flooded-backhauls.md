@@ -63,6 +63,6 @@ The changes of the wire and of the throttle dealt all seeds anew, and two fault 
 | `captives`, cut to 6 s | Seed 1 passed at `ead3df92`, where 8 of 24 seeds missed | Seed 1 takes 3.5 s, and is the only miss of 24 | One miss in 8 seeds, of up to 3.5 s. The earlier program had two |
 | `far-ouster` | Its 127 seeds passed, and one of 250 missed in a shorter run | Seed 37 takes 4.5 s, and two of 250 miss in that run | One miss in 127 seeds, of up to 4.6 s |
 
-A second reader (a model) found that both ask less than they did, and that neither test was wrong, so the rule for fault tests is not kept here. Both should become passing tests again once the elections are mended.
+A second reader (a model) found that both ask less than they did, and that neither test was wrong, so the rule for fault tests is not kept here. Both have since been [traced, mended and restored](two-tests-restored.md).
 
 A later deal showed one more thing. In seed 3 of the flood beside power cuts, every reading was saved, but a restarted node had only 71 of 233 entries when the run ended. It has an expected failure of its own, and is not traced. History from afar now yields to a queue, which a flood keeps full, so that is the first suspect.

@@ -76,7 +76,7 @@ A swarm of 486 seeds from 700000 broke no promise with skims. These tests failed
 |---|---|
 | Nodes that are put back to before an edge | The one node that knew better lived for 0.1 s. That was time to show the edge, but not to hand over the log up to it. So the node had no machine at all, where the test looked for one with a lost journal. It now allows that at 0.1 s, and has a fourth seed |
 | Liars that answer late throttle no node | It had passed by its seed. Among ten nodes in two sites, some node was throttled in 11 of 24 seeds with skims, and in 7 of 24 without. A site's first reply speaks for all its nodes, and is a liar's when the probes to its one or two correct nodes are lost. In six of ten cases that site was the asker's own |
-| A liar cannot oust correct authors beside a far node | This failed later, with other changes, in one of its 127 seeds. All lanes were dismissed in the first seconds after the path turned long. In 250 seeds of those first 7 s, one took over 3 s without skims, none with them, and two with the later changes. It is open |
+| A liar cannot oust correct authors beside a far node | This failed later, with other changes, in one of its 127 seeds. All lanes were dismissed in the first seconds after the path turned long. In 250 seeds of those first 7 s, one took over 3 s without skims, none with them, and two with the later changes. It has since been [mended](two-tests-restored.md) |
 | `fickle` finds an occasion | It had failed once with skims and wider shortcuts together. It passes with skims alone, and we did not trace that failure |
 
 ## A small valley with delay
