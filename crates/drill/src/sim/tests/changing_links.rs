@@ -22,10 +22,10 @@ fn links_that_turn_long_cost_no_node_its_rate_or_its_lane() {
     assert!(rates.is_sorted(), "{rates:?}");
 }
 
-/// A spell of under 4 s left the rates that it had cut. Since then, one seed of 511 has missed at most.
+/// A spell of under 4 s left the rates that it had cut.
 #[test]
 fn a_bare_quorum_resumes_in_time_after_a_short_spell_of_slow_links() {
-    Ceiling { seeds: 511, late: 1, ms: 5200 / 2 }.assert_kept(&shipped("thaw"));
+    assert_timely_with(&shipped("thaw"), &Options::default(), 511);
 }
 
 #[test]
