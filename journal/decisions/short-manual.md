@@ -63,3 +63,14 @@ We looked for sentences that stood twice, by comparing the words of every pair. 
 About 950 of the 6,889 words moved to the journal's entries or to a doc comment, and are no saving. The price is that a scenario's rarer limits and a liar's acts must now be read in the source.
 
 Reading the pages against the program found two limits in `SECURITY.md` that protocol 1 no longer has. It also found that the API's page did not say that two headers come only after a change or a restore.
+
+## The guides and the changelog, a second time
+
+At `fa25e972` the thirteen guides had 21,903 words, and their budget was 18,300. They came to under 18,200, with the sentences that a night's duty had found missing.
+
+Most of the cut was mechanism on which no reader acts, such as how a node finds the newest readings or when a document is published again. About 800 words of it moved to the sections "Finer points" of six decisions, and are no saving.
+The rest was a second trial of a gate beside the tutorial's, and what the help and the alarms' summaries already say. The declarations hardly shrank, since nearly every sentence there is a default that decides what is signed.
+
+The first draft again cut too much. Comparing the old pages' code spans with the new found four commands that had gone, among them `gauge --config gauges.toml`.
+
+The changelog went from 6,823 words to about 4,200. Its older sections still gave advice that later releases had reversed, such as to declare `keep_repeats`, which is now refused.
