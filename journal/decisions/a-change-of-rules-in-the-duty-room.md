@@ -41,4 +41,14 @@ My first guess was that it is enough for every known version to refute the docum
 
 ## A node that hangs
 
-With one node paused, 6 of 40 notes took 2.6 to 6.6 s. Those had drawn that node as their home, and each of their questions gave it 0.5 or 1 s before asking another. An officer's command now first finds nodes that answer.
+With one node paused, 6 of 40 notes took 2.6 to 6.6 s. I blamed the home alone, to which each question gives 0.5 or 1 s before it asks another node. That was a third of it. Officers' histories are shared among the first three nodes, each with 2 s, and a command reads them twice. My first cure moved the hung home to the second place, which is among those three.
+
+Five notes each were timed in turn, on four nodes on loopback with one paused. The first row is a release build and the others are development builds.
+
+| The command asks first | Its home hangs | Another node hangs |
+|---|--:|--:|
+| Its home, and then any | 6.7 to 7.1 s | 0.07 s, and twice 4.1 s |
+| One node that answers | 4.6 s | 0.08 s, and twice 4.1 s |
+| **Two thirds of six nodes, by who answers** | 0.55 to 0.59 s | 0.07 to 0.10 s |
+
+Only officers' commands do that. It costs them one round trip, and up to 2 s if over a third of those nodes hang.
