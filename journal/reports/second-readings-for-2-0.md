@@ -1,0 +1,87 @@
+# Second readings for 2.0
+
+A model that wrote none of them tried the last fixes before 2.0 on real nodes, and read the tests that nobody else had read.
+Each trial had four nodes, a debug build and four busy cores, and ran once unless a count is given. No saved reading was lost. The open faults are in bold.
+
+## Rows in doubt
+
+A real gauge read the rows, and a real follower ran the rules. The program was first that of `18ef8910`, and then one with `0c1f0914`.
+
+### What held
+
+A state that first changed with a flood gave `alert` from files of one row in CSV and JSON, from a growing, a followed and a replaced file, from one with a BOM, CRLF and semicolons, from newest-first downloads, from a pipe and from a broker. Each live input had two kills of the gauge. Rules with `below`, a hold or a rise alerted too, and so did `--unsealed` without a quorum. Another station's totals gave no rain.
+
+Six gauges in flood then got 4,692 calm rows of a second station, through 453 kills of a gauge, 12 of a node and 17 of a follower. Half of the gauges packed, and one follower was light. Each row was logged once, in order and between gaps. No state said `clear`, and no all-clear went out.
+
+### What did not
+
+| Input, after calm rows | `18ef8910` | With `0c1f0914` |
+|---|---|---|
+| The owner lists the known states as `station`, as the message advised, and a flood brings a third | `clear` | `unknown` |
+| A flood under another `serial_no` | `clear` | `unknown` |
+| A flood under another title, dated 30 s back | `clear` | `unknown` |
+| Another station's 60 rows of a month ago | 59 imports, and an alert | Skipped, behind a gap |
+| A flood under another `serial_no` or title, from a clock that is hours or years behind | Not run | **`clear`** |
+| A flood under another `serial_no`, once the earlier ones are declared as `station` | Not run | **`clear`** |
+
+In the last two the gauge names the rows and exits with 1, and `clear` lasts until its limit has passed. A replaced logger whose clock is not yet set is such a case.
+
+### Can the two histories be told apart, and is the default the safer one?
+
+We found no way to tell them apart. `calm, alarm` and `Weir, Ford` differ only in what the words mean, and a jump in the level is just what a flood brings.
+The default is safer than skipping, which said `clear` at 4 m. It has these costs, of which the first refuted a line of [the decision](../decisions/doubted-rows.md):
+
+- One low row of another station is the base of a rise, so a steady river alerts. It must be, or an honest rise among doubted rows would not.
+- A counter with a flag such as `dry` and `wet` is `unknown` while it rains. Its first `dry` row then has all the rain, so 13.5 mm of drizzle raised an alert that no window's true sum would have.
+- A field that changes for good, such as a firmware's version, keeps an alert standing until the owner declares the cure.
+- One file with both stations, of which the second has the newer row, makes the field a state for good. The second station's calm rows then end a true alert, with exit code 0.
+
+## Changes of the log's rules
+
+These tried the commits from `763a014d` to `d5de6505`, in builds from just before they landed. Officers changed thresholds and gauges 169 times in five runs, often under a second apart, while levels crossed the thresholds. Five or six followers ran, light and whole. There were 133 kills and pauses of nodes and followers, and ten suspensions.
+
+| Check | Result |
+|---|---|
+| A state says `clear` though the readings up to its index make a rule on a high level hold | Never |
+| It says so though the rule has held for the last 5 s of the state's life | Never |
+| Followers that began at index 0 give the same identifiers | Always |
+| `officer ack` takes a true alert's identifier | 142 of 142 |
+| `verify` exits with 1 for a forged headline | 75 of 75 |
+| `verify` exits with 0 for a true document | 566 of 568. One gave 3, and **one gave 1** |
+
+The last was an all-clear, and can be had at will. A gauge that the rule does not yet watch logs 5 m and then 1 m. Officers adopt `above = 2` for it, it logs 3 m, and they at once adopt `above = 4`.
+The new rule's own all-clear, at the reading of 1 m, is still in its wait, and goes out for the alert at 3 m. So it is dated before its alert, and `verify` does not derive it. Before `f9918dbc` that gave 3, and since then "the alert is false". Why it is not derived was not traced.
+
+## Two changes of the protocol
+
+These were only read. Both move timers or copies of votes, so neither can bear on what is sealed.
+
+- **A far node's hold** (`7241bddf`) ends a round trip and a ticket's spread after the late echo. A lying author can bring it about only by being late enough to risk its dismissal.
+- **A shunned node's votes** (`c092aa44`) go by shards that are not yet checked. Liars at home undo the cure with a little junk, and then cost what they did. A liar abroad can bring forward the traffic of a vote's third attempt.
+
+Their first landing changed no file. A trial that was kept in the history had been built on top of them, so a rebase took them for merged. They were landed again.
+
+## The changed tests
+
+These were read, and only the thaw was run.
+
+| Test | As strict? |
+|---|---|
+| `rivers.rs`, in `4817ad12` | Yes. An update needs a model that has fallen again, and not only two that bracket it. There are three models where there were two |
+| `rivers.rs`, for rows in doubt | Yes. The model has the new rule, and the comparison and its bounds are the same |
+| The store's `newest.rs` | Now. It had allowed seven pieces for six, which `eac1bdf2` mended in the store. The tests of guessed periods went with the guess. The level deep in the archives passes only since the roster now states that kind, and an unstated one has no test |
+| `releases.rs` | Yes. Only the protocols' numbers rose |
+| `stations.rs` and `look_alikes.rs` | Yes for wrong values: every deleted expected failure has a passing successor. No for honest loggers: `Mast, ft` and `Precipitation, total, inches` were signed, and now need `remarks`. The test of a long title has another input, and looks only at the first reason |
+| `stations.rs`, for rows in doubt | Yes. The inputs and the sure rows are the same, and just the refused rows are now doubted |
+| `doubts.rs`, in `0c1f0914` | Stricter about `clear`. The case with no gap now needs a declared `station` |
+| The thin outage, in `fd24cab3` | Stricter: eight seeds within 12 s, where there was one |
+| The starving, late liar, in `29f6ae94` and `176eba43` | Stricter. The old load must now pass on all its seeds |
+| The ambush and the long path, in `141e3c20` and `176eba43` | Stricter, after the second commit. One miss is allowed in 31 and in 255 seeds, where two in 2 and one in 31 were |
+| The thaw, in `141e3c20` | No. It passed with a miss that `8bd0aed1` forbade. All 511 seeds passed on `fa25e972`, and `c9cb8492` allows none again |
+| The far node and the captives, in `697cb947` | No. Two passing tests became expected failures. Both stand again as they were, with the system mended |
+| The slow radio, in `0fd7e573` | Not for its one seed, whose ceiling rose from 7 s to 11 s after it had failed. It is the better test of growth, since 32 of 40 seeds must keep 7 s |
+| The flood between named sites, in `fd24cab3` and `0fd7e573` | Yes for the first seed. The third showed a new fault, and has its own expected failure. Neither test has a ceiling, so a node may be any way behind |
+| Skims, hellos, the throttle and both tests of the coding, in `ea2104df` | Yes. Each does what [the earlier reading](reading-of-the-new-wire.md#the-changed-tests) asked |
+| Machines that are put back, in `ea2104df` | Yes for forks, in 18 runs. Three of ten seeds must cross the edge at 0.1 s, where three of three did |
+| The officers' forged alert, in `f9918dbc` | Stricter: it must be false, and not only unverified |
+| The snapshot's digest, and the setup of the slow follower | Yes. The first rose with its kind, and the second only moved |
