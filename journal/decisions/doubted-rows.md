@@ -62,6 +62,9 @@ It gave 4,692 calm rows of a second station in a flood, on four real nodes, thro
 | A title changes, and the clock is 30 s back | `clear`, since the rows passed for old ones | A row of the last hour always has its gap |
 | Another station's download of a month ago | 59 of its 60 rows became imports | A doubted row from over a week before the spool's last is skipped, behind a gap |
 
+Its next pass found that a new name under a clock that is over an hour behind still got no gap, as with a replaced logger whose clock is not yet set. Age had been the only sign that a row came again with an overlapping download.
+Now the input must also end in a sure row of a later time. So an overlapping download still costs no gap, unless it ends in doubted rows. One shape is left: a table with its newest rows first, in which the new logger's rows stand above the old one's and are dated before them.
+
 ## The price
 
 - Another station's levels do get into the log, each between gaps, and can raise a false alert. A low one can too, as the base of a rise, which it must be for an honest rise among doubted rows to alert. Officers can reject them. A field that surely names a station, such as `site`, still keeps them out.

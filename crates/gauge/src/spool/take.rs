@@ -92,6 +92,9 @@ impl Spool {
             }
             batch.notices.extend(is_late.then_some(HAS_WAITED));
             batch.refused += &message.rows.kept;
+            let ending = message.rows.with_losses().last();
+            let sure_end_ms = ending.and_then(Result::ok).filter(|row| row.doubt.is_none());
+            let sure_end_ms = sure_end_ms.map(|row| row.sample.time_ms);
             for item in message.rows.with_losses() {
                 // A gap among old records would put the present in doubt, so none is held against the rain before it.
                 let rain = if message.rows.are_imported { &mut Rain::default() } else { &mut next.hot.rain };
@@ -103,7 +106,8 @@ impl Spool {
                 batch.notices.extend(judged.notices);
                 if judged.skips_in_doubt && !message.rows.are_imported {
                     let time_ms = item.map_or_else(|lost| lost.time_ms, |row| Some(row.sample.time_ms));
-                    let has_gap = next.may_be_present(time_ms, now_ms) && next.end_in_gap(&self.mirror);
+                    let is_past = next.is_past(time_ms, sure_end_ms, now_ms);
+                    let has_gap = !is_past && next.end_in_gap(&self.mirror);
                     batch.notices.extend(has_gap.then_some(MAY_BE_OWN));
                 }
                 let (Ok(row), Some(verdict)) = (item, judged.verdict) else { continue };
@@ -258,10 +262,11 @@ impl State {
         }
     }
 
-    /// Whether a row of this time may tell of the river as it is now. An older one comes again with each download.
-    fn may_be_present(&self, time_ms: Option<u64>, now_ms: u64) -> bool {
-        time_ms.zip(self.hot.dated).is_none_or(|(time_ms, all)| {
-            time_ms >= all.last || all.last > now_ms || time_ms + dated::PRESENT_MS >= now_ms
+    /// Whether a skipped row of this time is of the past, and so comes again with each download. Its age alone cannot say so,
+    /// since a new logger's clock may be behind. So its input must end in a sure row of a later time.
+    fn is_past(&self, time_ms: Option<u64>, sure_end_ms: Option<u64>, now_ms: u64) -> bool {
+        time_ms.zip(self.hot.dated).is_some_and(|(time_ms, all)| {
+            time_ms < all.last && time_ms + dated::PRESENT_MS < now_ms && sure_end_ms > Some(time_ms)
         })
     }
 

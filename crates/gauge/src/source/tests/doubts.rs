@@ -95,6 +95,19 @@ fn a_changed_title_has_its_gap_though_the_clock_has_gone_back_a_little() {
 }
 
 #[test]
+fn a_new_name_has_its_gap_however_far_its_clock_is_behind() {
+    let now = crate::now_ms() / 1_000;
+    for time in [now - 7_200, 946_684_800] {
+        let (first, second) = (format!("{now},1,A100\n"), format!("{time},4,B200\n"));
+        let table = |rows: &str| format!("t,h,serial_no\n{rows}");
+        assert_eq!(tables("", &[&table(&first), &table(&second)]), "1 gap");
+        assert_eq!(tables("", &[&table(&first), &table(&(first.clone() + &second))]), "1 gap");
+        let titled = [format!("# Calm\nt,h\n{now},1\n"), format!("# Alarm\nt,h\n{time},4\n")];
+        assert_eq!(tables("", &[&titled[0], &titled[1]]), "1 gap");
+    }
+}
+
+#[test]
 fn old_records_in_doubt_are_skipped_behind_a_gap_and_not_imported() {
     let old = String::from_iter((0..60).map(|row| format!("{},7,Ford\n", 1_690_000_000 + 900 * row)));
     assert_eq!(tables("", &["t,h,Ort\n@0,1,Weir\n", &format!("t,h,Ort\n{old}")]), "1 gap");
