@@ -58,7 +58,7 @@ It gave 4,692 calm rows of a second station in a flood, on four real nodes, thro
 | Input | It gave | Now |
 |---|---|---|
 | The owner lists the states so far as `station`, as the message first advised, and then `alarm` comes | `clear` in the flood | A gap. The message names `remarks` first |
-| A replaced logger has another `serial_no` | `clear` in the flood | A gap, unless a declared `station` rules that name out |
+| A replaced logger has another `serial_no` | `clear` in the flood | A gap |
 | A title changes, and the clock is 30 s back | `clear`, since the rows passed for old ones | A row of the last hour always has its gap |
 | Another station's download of a month ago | 59 of its 60 rows became imports | A doubted row from over a week before the spool's last is skipped, behind a gap |
 
@@ -72,7 +72,7 @@ Now the input must also end in a sure row of a later time. So an overlapping dow
 - A gate stays `unknown` while a field keeps its new text, or two stations' rows take turns, until the owner declares the cure.
 - An honest logger's rain raises no alert while it is in doubt. Nor does a row that shares its time with the last calm one, or stands under a changed title. The gate is `unknown` then.
 - A counter's first sure total holds all the rain of the doubted ones, which can pass for a cloudburst.
-- A logger that is replaced under a declared `station` has its rows skipped with no gap. Otherwise no gate could be `clear` beside a second station, whatever its owner declared.
+- No gate is `clear` while a second station's rows arrive, even under a declared `station`, until the owner passes them over with `only` or narrows the input. At first a declared `station` spared the gap. But an owner who lists a replaced logger's name there would then have had `clear` after the next replacement.
 - After any signed gap, a rule with no window and no hold needs two readings for `clear`, where one could do.
 - A rule on silence counts a doubted row as a sign of life.
 - A follower that has not seen the first gap can take one low row for sure until the second. That is one of an earlier release, or one that starts at that very row, and only if the two gaps are in different rounds.

@@ -1,6 +1,6 @@
 //! Keeps a gauge to one station, by all that its input may call that.
 //!
-//! A row that the owner has declared to be another station's is skipped. One that only may be must hide no flood if it is the gauge's own,
+//! A row that may be another station's must hide no flood if it is the gauge's own,
 //! and give no all-clear if it is not. So it always has a gap signed, and what can be signed of it stands between two.
 
 use tidewatch_proof::Kind;
@@ -88,7 +88,14 @@ impl Pass<'_> {
         if !declared.texts.0.is_empty() {
             let is_listed = names.iter().any(|name| declared.has(&name.text));
             return match names.iter().find(|name| name.is_sure).filter(|_| !is_listed) {
-                Some(name) => Err(format!("{} is not the declared `station`", quoted(&name.text))),
+                Some(name) => {
+                    let why = format!(
+                        "{} is not the declared `station`: add a new logger's name there, or pass over other \
+                         stations with `only`",
+                        quoted(&name.text)
+                    );
+                    self.skip_in_doubt(why, time_ms)
+                }
                 None => Ok(()),
             };
         }

@@ -79,10 +79,11 @@ fn tables(keys: &str, tables: &[&str]) -> String {
 }
 
 #[test]
-fn a_row_that_is_skipped_for_its_name_has_a_gap_unless_the_owner_has_ruled_that_name_out() {
+fn a_row_that_is_skipped_for_its_name_has_a_gap_unless_the_owner_passes_it_over() {
     let replaced = ["t,h,serial_no\n@0,1,A100\n", "t,h,serial_no\n@1,4,B200\n"];
     assert_eq!(tables("", &replaced), "1 gap");
-    assert_eq!(tables("station = 'A100'", &replaced), "1");
+    assert_eq!(tables("station = 'A100'", &replaced), "1 gap");
+    assert_eq!(tables("only.serial_no = 'A100'", &replaced), "1");
     assert_eq!(tables("", &["# Calm\nt,h\n@0,1\n", "# Alarm\nt,h\n@1,4\n"]), "1 gap");
     assert_eq!(tables("station = 'calm'", &["t,h,Ort\n@0,1,calm\n", "t,h,Ort\n@1,4,alarm\n"]), "1 gap");
 }
