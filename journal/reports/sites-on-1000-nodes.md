@@ -98,3 +98,5 @@ A router is one thread beside 25 nodes and their gauges. The next run should giv
 | `933b90de` | 4.5 s | **15.0 s** | 786 | 938 | 113 |
 
 **The cliff stands, and may have grown.** One pair cannot say, since earlier runs of one program gave 6.3 to 12 s. Fewer bytes and datagrams bought no processor time here. That is not traced.
+
+[Later runs](many-machines-for-2-0.md) found no such regression in three pairs, and repeated the sites with the routers on machines of their own.
