@@ -335,14 +335,14 @@ impl Watch {
                 self.known.inherited.insert(self.subject(sensor));
             }
         }
-        self.known.raised.retain(|subject, _| {
-            told.raised.contains_key(subject) || self.known.ending.remove(subject).is_none()
-        });
-        // A flood that is over is no news, though doubt has kept back its all-clear.
+        // A flood that is over is no news, though its all-clear waits or doubt has kept that back. Over the log alone, that
+        // alert may go on standing.
         let (agree, high) = (self.rule.agree.unwrap_or(1), &self.known.high);
         let holds =
             |subject: &Option<SensorId>| subject.map_or(high.len() >= agree, |it| high.contains_key(&it));
-        let over = self.known.raised.extract_if(.., |it, _| !told.raised.contains_key(it) && !holds(it));
+        let over = self.known.raised.extract_if(.., |it, _| {
+            !told.raised.contains_key(it) && (self.known.ending.remove(it).is_some() || !holds(it))
+        });
         self.known.inherited.extend(over.map(|(subject, _)| subject));
         let news =
             Vec::from_iter(self.known.raised.keys().copied().filter(|it| !told.raised.contains_key(it)));
