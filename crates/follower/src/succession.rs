@@ -55,7 +55,8 @@ pub(crate) fn has_subject(rule: &Rule, gauge: Option<SensorId>) -> bool {
 
 /// Has a watch go on from what was `told` by this log time. The only documents that follow are those that were missed, and
 /// those that put right which alerts stand. None takes an identifier that is used, since receivers would drop it as a repeat.
-/// Nor is an alert dated before an all-clear that has gone out. `used` gives the places of a subject's documents so far.
+/// Nor is an alert dated before an all-clear that has gone out, nor does an all-clear precede its alert. `used` gives the places
+/// of a subject's documents so far.
 pub(crate) fn succeed(
     watch: &mut Watch,
     Raised { mut last, mut since_start }: Raised,
@@ -87,7 +88,8 @@ pub(crate) fn succeed(
         }
         documents.push(alert);
     }
-    Vec::from_iter(watch.endings().filter(|it| is_used(it)).cloned())
+    let is_early = |it: &Alert| it.clears.iter().any(|alert| alert.place() >= it.at.place());
+    Vec::from_iter(watch.endings().filter(|it| is_used(it) || is_early(it)).cloned())
         .iter()
         .for_each(|it| watch.withdraw(it));
     documents
@@ -193,5 +195,37 @@ impl Slow {
         let reach_ms = quick.rule().reach_ms() as u64;
         self.since_ms.zip(now.unix_ms()).is_some_and(|(since_ms, now_ms)| now_ms > since_ms + reach_ms)
             && self.watches().all(|it| it.standing().raised == quick.standing().raised)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewatch_proof::{Payload, Reading, Valley};
+    use tidewatch_rules::{Record, Rules};
+
+    use super::*;
+
+    #[test]
+    fn an_edit_does_not_end_an_alert_at_a_reading_from_before_it() {
+        let roster = Valley::with([1; 32], 4, 1, |_| {}).unwrap().roster;
+        let time = LogTime::from_bits(1_800_000_010);
+        let take = |watch: &mut Watch, index: u64, level: u8| {
+            let measurements = vec![format!("level={level}").parse().unwrap()];
+            let time_ms = 1_800_000_000_000 + 1_000 * index;
+            let payload =
+                Payload::Reading(Reading { sensor: SensorId(0), number: index + 1, time_ms, measurements });
+            watch.take(Record { index, logged: time, payload: &payload })
+        };
+        let [old, mut new] = [2, 4].map(|above| {
+            let file = format!("sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'level'\nabove = {above}");
+            let mut watch = Watch::new(Rules::from_toml(&file, &roster).unwrap().rules.remove(0), 0);
+            (0..).zip([5, 1, 3]).for_each(|(index, level)| _ = take(&mut watch, index, level));
+            watch
+        });
+        let mut documents = succeed(&mut new, Raised::default(), (old.standing(), time), |_| vec![(2, 0)]);
+        documents.extend(take(&mut new, 3, 3));
+        documents.extend(new.pass(LogTime::from_bits(1_800_000_015)));
+        let places = Vec::from_iter(documents.iter().map(|it| (it.clears[0].index, it.at.index)));
+        assert_eq!(places, [(2, 3)]);
     }
 }
