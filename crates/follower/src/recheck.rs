@@ -6,7 +6,8 @@
 //!
 //! A document names the index from which these rules give it, and is then either theirs or false. One that names none
 //! rests on what its follower had told before an edit or an upgrade, so the log can belie it, but need not give it.
-//! It does give it if that edit is a change of the log's own rules.
+//! It does give it if that edit is a change of the log's own rules, and the follower kept up. After such a change, only what
+//! no follower's history can alter belies a document.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -88,8 +89,8 @@ struct Run {
     disordered: BTreeSet<SensorId>,
     /// By the places that documents name.
     found: BTreeMap<(u64, u8), Option<Found>>,
-    /// Whether some document rests on what its follower had told before.
-    inherits: bool,
+    /// Whether the log's versions have changed its condition, or taken it out for a time.
+    is_edited: bool,
     /// The rule's versions in the log, and their documents at those places.
     lineage: Option<(Lineage, Vec<Alert>)>,
     /// The [postdated](Watch::postdate) alerts whose dates the log has not reached, each with whether its flood is over.
@@ -101,6 +102,8 @@ struct Found {
     sensor: SensorId,
     documents: Vec<Alert>,
     answer: Answer,
+    /// The same for that reading's gauge alone.
+    gauge: Answer,
     is_orderly: bool,
     is_latest: bool,
 }
@@ -237,7 +240,7 @@ impl Replay {
                 latest: BTreeMap::new(),
                 disordered: BTreeSet::new(),
                 found: BTreeMap::new(),
-                inherits: false,
+                is_edited: false,
                 lineage: None,
                 postdated: Vec::new(),
             });
@@ -246,7 +249,6 @@ impl Replay {
                 case.tipping.entry.sensor(),
                 false,
             )));
-            run.inherits |= claim.from().is_none();
             run.found.extend(
                 claim.clears.iter().chain(&claim.updates).chain([&claim.at]).map(|at| (at.place(), None)),
             );
@@ -257,10 +259,13 @@ impl Replay {
     /// Takes the log's versions of the rules up to the documents' own, each with the first index that it serves.
     #[must_use]
     pub fn through(mut self, versions: &[(u64, Rules)]) -> Self {
-        for ((name, start), run) in self.runs.iter_mut().filter(|(_, run)| run.inherits) {
+        for ((name, start), run) in &mut self.runs {
             let own = |(start, all): &'_ (u64, Rules)| {
                 Some((*start, all.rules.iter().find(|it| it.name == *name)?.clone()))
             };
+            let conditions = versions.iter().map(|it| own(it).map(|(_, rule)| rule.condition()));
+            let condition = Some(run.watch.rule().condition());
+            run.is_edited = conditions.skip_while(Option::is_none).any(|it| it != condition);
             let own = Vec::from_iter(versions.iter().filter_map(own));
             run.lineage = (!own.is_empty()).then(|| (Lineage::new(own, *start), Vec::new()));
         }
@@ -341,8 +346,13 @@ impl Replay {
                         } else {
                             !disordered.contains(&sensor)
                         };
-                        let answer = watch.answer_for(sensor);
-                        *found = Some(Found { sensor, documents: Vec::new(), answer, is_orderly, is_latest });
+                        let (answer, documents) = (watch.answer_for(sensor), Vec::new());
+                        let gauge = match watch.standing().high.contains_key(&sensor) {
+                            true => Answer::Alert,
+                            false if watch.is_low(sensor) => Answer::Clear,
+                            false => Answer::Unknown,
+                        };
+                        *found = Some(Found { sensor, documents, answer, gauge, is_orderly, is_latest });
                     }
                 });
                 postdated
@@ -386,8 +396,9 @@ impl Replay {
     /// Whether it gives any document with that one's identifier, which no later version of the rule can then have.
     pub fn has_taken(&self, case: &Case<'_>) -> bool {
         let (claim, run) = (&case.received.claim, &self.runs[&case.run(self.from)]);
-        match run.lineage.as_ref().filter(|_| claim.from().is_none()) {
+        match &run.lineage {
             Some((_, documents)) => documents.iter().any(|it| it.at.place() == claim.at.place()),
+            None if run.is_edited => false,
             None => run.found[&claim.at.place()].as_ref().is_some_and(|it| !it.documents.is_empty()),
         }
     }
@@ -396,8 +407,8 @@ impl Replay {
     pub fn judge(&self, case: &Case<'_>) -> Result<Support, Mismatch> {
         let (claim, run) = (&case.received.claim, &self.runs[&case.run(self.from)]);
         let (index, is_all_clear) = (claim.at.index, !claim.clears.is_empty());
-        let mut inherited = run.lineage.iter().flat_map(|(_, all)| all).filter(|_| claim.from().is_none());
-        if inherited.any(|it| case.compare(&case.draft(it.clone())).is_ok()) {
+        let mut in_turn = run.lineage.iter().flat_map(|(_, all)| all);
+        if in_turn.any(|it| case.compare(&case.draft(it.clone())).is_ok()) {
             return Ok(Support::Whole);
         }
         if run.postdated.iter().any(|(at, _, is_over)| *at == claim.at && *is_over && case.is_postdated()) {
@@ -414,21 +425,23 @@ impl Replay {
         };
         // Rules that remember other things can differ in where they give a document. Only disorder makes them differ in
         // its figures, or in whether they hold.
+        let inherits = claim.from().is_none();
+        let is_alike = draft.as_ref().is_none_or(|it| it.description == claim.description);
+        // The other gauges of an agreement may have been taken over as high.
+        let holds = if inherits { found.gauge } else { found.answer };
         let is_possible = match (is_all_clear, found.is_orderly) {
             // A silence is raised after its reading, so the answer at that reading says nothing.
-            (false, _) if case.rule.take == Take::Silence => draft.is_none(),
-            // A gauge that stayed high through an edit brings the figure that the earlier rule had for it.
+            (false, _) if case.rule.take == Take::Silence => draft.is_none() || run.is_edited,
+            // A gauge that stayed high through an edit brings the figure that the earlier rule had for it, and a stand-in
+            // has only a part of its window.
             (false, true) => {
-                found.answer == Answer::Alert
+                holds == Answer::Alert
                     && (case.rule.agree.is_some()
-                        || draft.is_none_or(|it| {
-                            it.updates != claim.updates && it.description == claim.description
-                        }))
+                        || run.is_edited && case.rule.take != Take::Latest
+                        || is_alike && draft.is_none_or(|it| it.updates != claim.updates))
             }
-            (false, false) => found.answer != Answer::Clear,
-            (true, true) => {
-                found.answer != Answer::Alert && draft.is_none_or(|it| it.description == claim.description)
-            }
+            (false, false) => holds != Answer::Clear,
+            (true, true) => found.answer != Answer::Alert && is_alike,
             (true, false) => {
                 // The dates of two gauges are by two clocks.
                 let is_others =
@@ -445,6 +458,8 @@ impl Replay {
             claim.clears.iter().chain(&claim.updates).all(|at| {
                 at.index < self.from || run.found[&at.place()].as_ref().map_or(may_be_gone, is_own)
             });
-        (claim.from().is_none() && is_possible && names_own).then_some(Support::Wording).ok_or(mismatch)
+        ((inherits || run.is_edited && is_alike) && is_possible && names_own)
+            .then_some(Support::Wording)
+            .ok_or(mismatch)
     }
 }

@@ -10,7 +10,8 @@ use tidewatch_follower::cap::{Draft, INHERITED, Received};
 use tidewatch_follower::recheck::Support::{Whole, Wording};
 use tidewatch_follower::recheck::{Case, Replay, Support};
 use tidewatch_proof::{
-    Entry, Extract, Head, LogTime, Mark, Pack, Payload, Reading, Receipt, RosterFile, Seal, SensorId, Valley,
+    Entry, Extract, Gap, Head, LogTime, Mark, Pack, Payload, Reading, Receipt, RosterFile, Seal, SensorId,
+    Valley,
 };
 use tidewatch_rules::dating::Stretch;
 use tidewatch_rules::{Alert, Millionths, Moment, Record, Rules, Standing, VERSION, Watch};
@@ -80,6 +81,15 @@ impl Log {
         self
     }
 
+    /// Puts an edit in force, under a stand-in that has not read the log again.
+    fn edit(&mut self, keys: &str) -> (u64, Rules) {
+        let (start, told) = (self.entries.len() as u64, self.watch.standing());
+        self.rules = Self::new(keys).rules;
+        self.watch = Watch::new(self.rules.rules[0].clone(), start);
+        self.watch.take_over(told);
+        (start, self.rules.clone())
+    }
+
     fn receipt(&self, index: u64) -> Receipt {
         Receipt { entry: self.entries[index as usize].clone(), index, path: Vec::new(), seal: SEAL.clone() }
     }
@@ -93,13 +103,18 @@ impl Log {
 
     /// `None` if it is false.
     fn verdict(&self, xml: &str) -> Option<Support> {
+        self.verdict_through(&[], xml)
+    }
+
+    /// The same if the log has had these versions of the rules.
+    fn verdict_through(&self, versions: &[(u64, Rules)], xml: &str) -> Option<Support> {
         let received = Received::parse(xml).ok()?;
         let tipping = self.receipt(received.claim.at.index);
         let case = Case::new(&VALLEY.roster, &self.rules, &received, &tipping).ok()?;
         if case.alone().ok()? == Whole {
             return Some(Whole);
         }
-        let mut replay = Replay::new(&[case], 0);
+        let mut replay = Replay::new(&[case], 0).through(versions);
         replay.take(self.entries[replay.start(&case) as usize..].to_vec(), true);
         replay.judge(&case).ok()
     }
@@ -469,4 +484,67 @@ fn evidence_refutes_only_if_it_runs_from_a_documents_first_index_to_its_reading_
         [true, false, false]
     );
     assert!(!is_conclusive(&Log::new("kind = 'level'; take = 'silence'; above = 1").rules, 0, 6));
+}
+
+/// The edit finds a flood whose all-clear still waits, and a gap then keeps that back.
+#[test]
+fn a_flood_that_an_edit_has_passed_over_makes_no_later_document_false() {
+    let (mut log, now) = (Log::new(LEVEL).read(0, &[(0, 4.0)]), LogTime::from_bits(START_SECONDS + 60));
+    log.append(now, Log::new(LEVEL).read(0, &[(1, 1.0)]).entries[0].payloads().next().as_ref());
+    log.watch.take_over(Standing::default());
+    let versions = [(0, Log::new("kind = 'level'; above = 6").rules), (5, log.rules.clone())];
+    log.append(now, Some(&Payload::Gap(Gap { sensor: SensorId(0), from: 2, to: 2 })));
+    let log = log.read(0, &[(2, 4.0), (3, 1.0)]);
+    let all_clear = log.documents.last().unwrap();
+    assert_eq!(log.verdict(&log.xml(all_clear)), Some(Wording));
+    for from in [all_clear.from, Some(0)] {
+        let xml = log.xml(&Alert { from, ..all_clear.clone() });
+        assert_eq!(log.verdict_through(&versions, &xml), Some(Whole));
+        assert_eq!(log.verdict_through(&versions, &xml.replace("(1 m)", "(2 m)")), None);
+    }
+}
+
+fn pair_above(above: u8) -> String {
+    format!("kind = 'level'; above = {above}; agree = 2; gauges = {{ gauge-0 = 0, gauge-1 = 1 }}")
+}
+
+#[test]
+fn the_alert_of_a_follower_that_was_slow_through_two_edits_is_not_false_unless_its_reading_is_low() {
+    let mut log = Log::new(&pair_above(3)).read(0, &[(0, 4.0)]);
+    let versions = [(0, log.rules.clone()), log.edit(&pair_above(5)), log.edit(&pair_above(6))];
+    let log = log.read(1, &[(1, 1.0), (2, 7.0)]);
+    let alert = &log.documents[0];
+    assert_eq!(log.verdict_through(&versions, &log.xml(alert)), Some(Wording));
+    let at = Moment { index: 3, row: 0, time_ms: 1_000 * (START_SECONDS + 60) };
+    let early = Alert { at, evidence: vec![3, 0], ..alert.clone() };
+    assert_eq!(log.verdict_through(&versions, &log.xml(&early)), None);
+}
+
+#[test]
+fn a_sum_over_the_part_of_its_window_that_a_stand_in_has_read_is_not_false() {
+    let sum = |above| SUM.replace("30", above);
+    let mut log = Log::new(&sum("10")).read(0, &[(0, 0.0), (1, 12.0)]);
+    let versions = [(0, log.rules.clone()), log.edit(&sum("20")), log.edit(SUM)];
+    let mut log = log.read(0, &[(2, 0.0)]);
+    log.watch.withdraw(&log.documents[0].clone());
+    let log = log.read(0, &[(3, 31.0)]);
+    let xml = log.xml(&log.documents[1]);
+    assert_eq!((log.verdict_through(&versions, &xml), log.verdict(&xml)), (Some(Wording), None));
+}
+
+/// The second version's stand-in raises nothing, so the third can use the identifier. Evidence from before the third's approval
+/// then refutes its alert.
+#[test]
+#[should_panic(expected = "a slow follower has not used it")]
+fn known_issue_an_identifier_counts_as_taken_only_if_slow_followers_have_used_it_too() {
+    let mut log = Log::new(&pair_above(6)).read(0, &[(0, 4.0)]);
+    let versions = [(0, log.rules.clone()), log.edit(&pair_above(3))];
+    let log = log.read(1, &[(1, 4.0)]);
+    let third = Log::new(&pair_above(2)).read(0, &[(0, 4.0)]).read(1, &[(1, 4.0)]);
+    let (received, tipping) = (Received::parse(&third.xml(&third.documents[0])).unwrap(), log.receipt(3));
+    let case = Case::new(&VALLEY.roster, &log.rules, &received, &tipping).unwrap();
+    let mut replay = Replay::new(&[case], 0).through(&versions);
+    replay.take(log.entries.clone(), true);
+    assert!(log.documents.is_empty());
+    assert!(!replay.has_taken(&case), "a slow follower has not used it");
 }

@@ -74,9 +74,13 @@ pub(crate) async fn recheck(
             **checked = Checked::Alone;
         } else {
             cases.push(case);
-            let against =
-                |(it, start): &(Replay, u64)| Some((it.is_conclusive(&case, *start), it.judge(&case).err()?));
-            open.push((name, checked, evident.iter().filter_map(against).max_by_key(|it| it.0)));
+            let shown =
+                evident.iter().map(|(it, start)| (it.is_conclusive(&case, *start), it.judge(&case).err()));
+            open.push((
+                name,
+                checked,
+                shown.max_by_key(|(is_conclusive, why)| (*is_conclusive, why.is_some())),
+            ));
             sealed = sealed.max(tipping.seal.head.size);
         }
     }
@@ -86,18 +90,19 @@ pub(crate) async fn recheck(
         read(&mut replay, reader, sealed).await.map_err(|it| it.to_string())
     };
     let read = read.await;
-    for (case, (name, checked, against)) in cases.iter().zip(open) {
+    for (case, (name, checked, shown)) in cases.iter().zip(open) {
         let why = || {
             format!("{name}: the alert does not follow from the log, read from index {}", replay.start(case))
         };
         **checked = match &read {
-            Err(why) => match against {
-                Some((true, mismatch)) => {
+            Err(why) => match shown {
+                Some((true, Some(mismatch))) => {
                     return Err(mismatch)
                         .context(format!("{name}: the alert does not follow from the evidence"));
                 }
-                Some((false, mismatch)) => Checked::Doubted(mismatch),
-                None => Checked::Wording(why.clone()),
+                Some((true, None)) => Checked::Possible,
+                Some((false, Some(mismatch))) => Checked::Doubted(mismatch),
+                Some((false, None)) | None => Checked::Wording(why.clone()),
             },
             Ok(()) if replay.judge(case).with_context(why)? == Support::Whole => Checked::Whole,
             Ok(()) => Checked::Possible,
@@ -191,7 +196,7 @@ impl Alert {
             ),
             Checked::Possible => format!(
                 "UNVERIFIED {name}: the log so far does not give this {kind} under the rule {rule}, nor does it belie it. \
-                 A follower whose alert stood through an edit or an upgrade may have written it. So may a forger."
+                 A follower that has been through an edit or an upgrade may have written it. So may a forger."
             ),
             _ if are_seals_in_doubt => format!(
                 "UNVERIFIED {name}: the rule {rule} gives this {kind} at index {index}, but its receipts may be forged."
