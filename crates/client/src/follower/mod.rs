@@ -3,6 +3,9 @@
 //! Proofs show that entries are right, but not that they are all there is: a liar can feed true seals
 //! of an hour ago at the usual pace. So the follower also has nonces sealed. Once it has read as far as a nonce's
 //! mark, its view is complete **as of the moment at which it drew that nonce**. Only its own clocks are involved.
+//!
+//! It reports no entry of an epoch whose roster it lacks. The old keys may still verify the seals, but its owner goes by the
+//! roster in choosing sensors and in judging officers' statements.
 
 mod held;
 mod light;

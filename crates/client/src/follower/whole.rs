@@ -3,11 +3,12 @@
 //! A node streams pages of any size, and as fast as it likes, which can choke a thin link. So a follower that is
 //! behind, or that has lately seen a node lag, asks for one page at a time, of a size that arrives in a moment.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream};
-use futures_util::{StreamExt, TryFutureExt};
-use tidewatch_proof::{Head, NodeId, Round};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt};
+use tidewatch_proof::{Head, NodeId, Roster, Round, epoch_of};
 use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
 
@@ -348,7 +349,8 @@ impl Whole {
             Ok(stream::iter([http.page(node, from, limit).await]).boxed())
         };
         let owes = self.source.owes.or(Some((newest, asked_at + self.grace())));
-        let pages = pages.try_flatten_stream().boxed();
+        let rosters = self.reader.seals.rosters();
+        let pages = pages.try_flatten_stream().and_then(move |it| with_roster(it, rosters.clone())).boxed();
         self.source = Source { request, asked_at, pages, owes, waiting: None, ..self.source };
         if can_stream {
             (self.paging.slow, self.is_catching_up) = (0, false);
@@ -358,6 +360,12 @@ impl Whole {
     fn is_recent(&self, at: Option<Instant>) -> bool {
         at.is_some_and(|at| at.elapsed() < self.stale_after)
     }
+}
+
+/// Holds a page back until the roster of its seal's epoch has come. A node that keeps that back is left as one that lags.
+async fn with_roster(page: Page, mut rosters: watch::Receiver<Arc<Roster>>) -> Result<Page, HttpError> {
+    _ = rosters.wait_for(|roster| roster.params().epoch >= epoch_of(page.seal.head.round)).await;
+    Ok(page)
 }
 
 impl Source {

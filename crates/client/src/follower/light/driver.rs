@@ -98,11 +98,15 @@ impl Driver {
 
     /// Waits for anything to happen. Nothing is lost if the wait is cancelled.
     pub(in crate::follower) async fn step(&mut self) -> Option<Event> {
-        self.light.set_size(self.reader.roster().params().nodes);
+        let mut rosters = self.reader.seals.rosters();
+        let params = rosters.borrow_and_update().params();
+        self.light.set_size(params.nodes);
+        self.light.set_epoch(params.epoch);
         let (ask, reply) = tokio::select! {
             biased;
             Some(exchange) = self.nonces.next() => exchange,
             Some(exchange) = OptionFuture::from(self.read.as_mut()) => exchange,
+            Ok(()) = rosters.changed() => return None,
             () = sleep_until(self.started + self.light.deadline()) => return self.poll(),
         };
         self.read.take_if(|_| ask.is_read());

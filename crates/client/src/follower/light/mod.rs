@@ -12,7 +12,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
-use tidewatch_proof::{Cursor, Mark, NodeId, SensorId, Steps};
+use tidewatch_proof::{Cursor, Mark, NodeId, SensorId, Steps, epoch_of};
 
 pub use self::course::Want;
 use self::course::{Course, Unproven};
@@ -57,6 +57,8 @@ pub struct Light {
     failures: u32,
     /// Since when the log has been in a later epoch than the roster, and when its node is left for that.
     roster_due: Option<(Duration, Duration)>,
+    /// The epoch of an update that it has dropped for lack of that roster. Meanwhile it asks only for proofs.
+    awaited: Option<u32>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,6 +112,7 @@ impl Light {
             catching_up: Duration::ZERO,
             failures: 0,
             roster_due: None,
+            awaited: None,
         }
     }
 
@@ -121,6 +124,11 @@ impl Light {
     /// Takes the number of nodes in the present roster.
     pub fn set_size(&mut self, nodes: usize) {
         resize(&mut self.nodes, nodes);
+    }
+
+    /// Takes the present roster's epoch, up to whose end it may read.
+    fn set_epoch(&mut self, epoch: u32) {
+        self.awaited.take_if(|awaited| *awaited <= epoch);
     }
 
     /// The latest moment at which all that was saved of its sensors is proved to have been reported.
@@ -214,7 +222,8 @@ impl Light {
     fn draw(&mut self, now: Duration, helpers: usize, nonce: Nonce) -> Vec<Ask> {
         let nodes = self.nodes.make_contiguous();
         let asks = Vec::from_iter(nodes.iter().take(1 + helpers).map(|&to| {
-            let base = self.course.base().filter(|_| helpers == 0 && self.course.has_reached(self.owed));
+            let wants_news = helpers == 0 && self.awaited.is_none() && self.course.has_reached(self.owed);
+            let base = self.course.base().filter(|_| wants_news);
             let limit = PAGE_ENTRIES_FIRST + 4 * base.map_or(0, |it| it.sensors().count() as u32);
             let query = UpdateQuery { nonce: Some(nonce), ..self.course.query(base, limit) };
             Ask { to, want: Want::Update(query), at: now, base: base.cloned(), read: None }
@@ -227,7 +236,7 @@ impl Light {
     fn may_draw(&self) -> bool {
         let is_in_the_past =
             self.proofs.proved_at().is_none() && self.owed > 0 && !self.course.has_reached(self.owed);
-        self.read != Some(Read::Step) && !is_in_the_past
+        self.awaited.is_some() || self.read != Some(Read::Step) && !is_in_the_past
     }
 
     /// Whether it has been led past its newest proof's mark. After a fork no mark is of use.
@@ -237,7 +246,7 @@ impl Light {
 
     /// Nothing is read before a size is known, since a log may have no mark until the first proof.
     fn next_read(&self) -> Option<(Duration, Read)> {
-        if self.owed == 0 || self.read == Some(Read::Step) {
+        if self.owed == 0 || self.read == Some(Read::Step) || self.awaited.is_some() {
             return None;
         }
         if !self.course.has_reached(self.owed) || self.has_skipped() {
@@ -282,6 +291,7 @@ impl Light {
             self.change_node();
         }
         if let Some((epoch, params)) = epoch.zip(verifier.params()) {
+            self.set_epoch(params.epoch);
             self.await_roster(now, epoch > params.epoch);
         }
         Ok(event)
@@ -302,6 +312,13 @@ impl Light {
                 ((proof.mark.index, proof.mark.entry.mark().ok_or(Unproven)?), None)
             }
             (Updated::Update(update), ..) if verifier.seal(&update.seal).is_none() => return Err(Unproven),
+            (Updated::Update(update), ..)
+                if verifier.params().is_some_and(|it| it.epoch < epoch_of(update.seal.head.round)) =>
+            {
+                (self.awaited, self.read, self.turn) = (Some(epoch_of(update.seal.head.round)), None, None);
+                self.thrift.hurry();
+                return Ok(None);
+            }
             (Updated::Update(update), None, None) => {
                 return self.course.open(now, update, self.owed).map(|()| None);
             }

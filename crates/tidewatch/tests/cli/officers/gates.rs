@@ -208,10 +208,10 @@ fn the_all_clear_that_a_higher_threshold_brings_is_at_the_first_reading_after_it
     }
 }
 
-/// Every node of `lying.toml` can be made to withhold old pages.
-fn withholding_fronts(site: &mut Site) -> Liars {
+/// Every node of `lying.toml` can be made to withhold something.
+fn withholding_fronts(site: &mut Site, lie: Lie) -> Liars {
     site.valley.roster = Roster::from_toml(&site.read("nodes.toml")).expect("a roster");
-    let liars = Liars::start(site, 4, Lie::WithholdsPages);
+    let liars = Liars::start(site, 4, lie);
     let (fronts, mut roster) =
         (Roster::from_toml(&site.read("lying.toml")).expect("a roster"), site.read("roster.toml"));
     for (node, front) in site.valley.roster.nodes().iter().zip(fronts.nodes()) {
@@ -222,12 +222,53 @@ fn withholding_fronts(site: &mut Site) -> Liars {
 }
 
 #[test]
+fn followers_that_lack_an_enrolment_of_officers_wait_at_its_closing_and_then_switch_at_the_approval() {
+    let mut site = staffed();
+    adopt(&site, &level(0, 3));
+    site.submit(0, "level=2.5");
+    let liars = withholding_fronts(&mut site, Lie::WithholdsChanges);
+    let names = ["light", "whole"];
+    let followers = [("light", ""), ("whole", " --whole-log")].map(|(name, mode)| {
+        follow(&site, name, &format!("--logged-rules --roster lying.toml --trust-roster{mode}"))
+    });
+    let _quick = follow(&site, "quick", "--logged-rules");
+    expect(&site, &["light", "whole", "quick"], CLEAR, "");
+
+    liars.withholds.store(true, Ordering::Relaxed);
+    enrol(&site, &["cat", "dan"]);
+    site.write("next.toml", &site.read("next.toml").replace("above = 3", "above = 2"));
+    let proposal = &say(&site, "cat", "propose next.toml --reason why")["index"];
+    let approval = &say(&site, "dan", &format!("approve {proposal} --yes"))["index"];
+    site.submit(0, "level=2.6");
+    expect(&site, &["quick"], ALERT, "gauge-0");
+    expect(&site, &names, UNKNOWN, "that this follower lacks");
+    let roster = Roster::from_toml(&site.read("roster.toml")).unwrap();
+    let end = roster.transitions().last().unwrap().closing.size();
+    let index =
+        |name| serde_json::from_str::<Value>(&site.read(&format!("{name}.state"))).unwrap()["index"].as_u64();
+    let read = names.map(|name| index(name).unwrap());
+    assert!(
+        read.iter().all(|it| *it <= end),
+        "{names:?} have read to {read:?}, and their epoch ends at {end}"
+    );
+
+    liars.withholds.store(false, Ordering::Relaxed);
+    for follower in &followers {
+        follower.wait_until_said(&format!("version 2 of the rules is in force after index {approval}"));
+    }
+    expect(&site, &names, ALERT, "gauge-0");
+    site.submit(0, "level=1");
+    let all = ["light", "whole", "quick"].map(|name| documents(&site, name, 2));
+    assert!(all.iter().all(|it| *it == all[0] && it.len() == 2), "{all:?}");
+}
+
+#[test]
 fn a_follower_that_reads_back_slowly_closes_its_gate_meanwhile_and_has_the_others_documents_or_at_a_stop_its_own()
  {
     let mut site = staffed();
     adopt(&site, &level(0, 3));
     site.submit(0, "level=2.5");
-    let liars = withholding_fronts(&mut site);
+    let liars = withholding_fronts(&mut site, Lie::WithholdsPages);
     let [slow, mut stopped] = ["slow", "stopped"]
         .map(|it| follow(&site, it, "--logged-rules --whole-log --roster lying.toml --trust-roster"));
     let _quick = follow(&site, "quick", "--logged-rules");
@@ -265,7 +306,7 @@ fn the_documents_of_followers_that_are_stopped_or_take_too_long_to_read_back_ver
     };
     adopt(&site, &rules(3.0));
     site.submit(0, "level=2.5");
-    let liars = withholding_fronts(&mut site);
+    let liars = withholding_fronts(&mut site, Lie::WithholdsPages);
     let [slow, mut stopped] = ["slow", "stopped"]
         .map(|it| follow(&site, it, "--logged-rules --whole-log --roster lying.toml --trust-roster"));
     expect(&site, &["slow", "stopped"], CLEAR, "");
@@ -304,7 +345,7 @@ fn a_rule_that_is_not_edited_stays_clear_through_each_switch_until_its_follower_
     };
     adopt(&site, &beside(1, 3));
     (0..3).for_each(|gauge| _ = site.submit(gauge, "level=1"));
-    let liars = withholding_fronts(&mut site);
+    let liars = withholding_fronts(&mut site, Lie::WithholdsPages);
     let names = ["light", "whole", "slow"];
     let _followers = [
         follow(&site, "light", "--logged-rules"),
