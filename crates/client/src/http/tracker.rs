@@ -7,11 +7,11 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use tidewatch_proof::{NodeId, Roster};
-use tokio::time::{Instant, timeout};
+use tidewatch_proof::{NodeId, Roster, Transition};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::Http;
 use super::witness::Witness;
+use super::{Http, HttpError};
 use crate::SealCache;
 
 /// How long an answer waits for the roster that it may need.
@@ -26,6 +26,9 @@ const DOWNLOAD_TIME_MAX: Duration = Duration::from_secs(1800);
 const DRIP_TIME_MAX: Duration = Duration::from_secs(5);
 /// A node whose claim came to nothing is not believed for this long.
 const REST: Duration = Duration::from_secs(30);
+/// The first pause before a node that denies a transition is asked again, and how often it is. The pauses double, to 3 s in all.
+const DENIAL_PAUSE: Duration = Duration::from_millis(25);
+const DENIALS_MAX: u32 = 7;
 
 pub(super) struct Tracker {
     pub(super) seals: Arc<SealCache>,
@@ -116,7 +119,7 @@ impl Http {
     /// That is the next, unless a restore has undone some of this one's changes.
     pub(crate) async fn shown_by(&self, node: NodeId, roster: &Roster, epoch: u32) -> Option<Roster> {
         let follow = async |roster: Roster| {
-            let transition = self.transition(node, roster.params().epoch).await.ok()?;
+            let transition = self.due_transition(node, roster.params().epoch).await.ok()?;
             tokio::task::spawn_blocking(move || roster.follow(&transition).ok()).await.ok()
         };
         if epoch > roster.params().epoch
@@ -129,5 +132,16 @@ impl Http {
             other = follow(other).await??;
         }
         other.outranks(roster).then_some(other)
+    }
+
+    /// A correct node shows an epoch's closing mark a moment before it has stored the next roster, and denies that until then.
+    async fn due_transition(&self, node: NodeId, epoch: u32) -> Result<Transition, HttpError> {
+        for denials in 0..DENIALS_MAX {
+            match self.transition(node, epoch).await {
+                Err(HttpError::Status { status: 404, .. }) => sleep(DENIAL_PAUSE * (1 << denials)).await,
+                answer => return answer,
+            }
+        }
+        self.transition(node, epoch).await
     }
 }

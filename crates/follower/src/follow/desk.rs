@@ -1,7 +1,7 @@
 //! What officers have decided, as of the follower's place in the log.
 //!
 //! Their entries come with all the others, and the bookmark keeps the book. It is read again from their histories only if the
-//! follower begins late, or has gone past a change of officers before it had that change. The head never waits for that.
+//! follower begins late, or its bookmark lies past a change of officers that its book lacks. The head never waits for that.
 
 use std::time::Duration;
 

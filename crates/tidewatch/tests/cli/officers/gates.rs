@@ -1,13 +1,16 @@
 //! Gates and the page under rules and suspensions that officers put in the log.
 
 use std::fs;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tidewatch_client::{Http, SealCache};
 use tidewatch_follower::cap::Received;
-use tidewatch_proof::Roster;
+use tidewatch_proof::{NodeId, Roster};
+use tokio::runtime::Runtime;
 
 use super::{decide, enrol, say, staffed};
 use crate::changes::{enact, pilot};
@@ -219,6 +222,17 @@ fn withholding_fronts(site: &mut Site, lie: Lie) -> Liars {
     }
     site.write("lying.toml", &roster);
     liars
+}
+
+#[test]
+fn a_client_gets_a_change_from_a_node_that_names_it_a_moment_before_it_can_give_it() {
+    let mut site = staffed();
+    let _liars = withholding_fronts(&mut site, Lie::WithholdsChanges);
+    enrol(&site, &["cat"]);
+    let roster = Arc::new(Roster::from_toml(&site.read("lying.toml")).unwrap());
+    let (runtime, seals) = (Runtime::new().unwrap(), Arc::new(SealCache::new(roster.clone())));
+    runtime.block_on(Http::new(roster).following(&seals).page(NodeId(0), 0, 1)).unwrap();
+    eventually(|| "the third officer".into(), || (seals.roster().officers().count() == 3).then_some(()));
 }
 
 #[test]
