@@ -196,3 +196,4 @@ In the order of their writing: the later ones revise the earlier.
 | [streams](streams.md) | Should readings travel outside the slots? |
 | [the-shift-on-the-page](the-shift-on-the-page.md) | How does the page show past alerts and who answered them, and keep a node under 128 MB? |
 | [slowest-requests](slowest-requests.md) | Why did some reads take many seconds, and what is left of that? |
+| [waiting-at-the-closing](waiting-at-the-closing.md) | What may a follower read while it lacks a change of the roster, and why did one take 5 s to come? |
