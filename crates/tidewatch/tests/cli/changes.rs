@@ -86,7 +86,7 @@ pub(crate) fn prepare_newcomer(site: &mut Site) -> u16 {
     id
 }
 
-fn roster(site: &Site) -> Roster {
+pub(crate) fn roster(site: &Site) -> Roster {
     Roster::load(&site.path("roster.toml")).expect("a sound roster")
 }
 

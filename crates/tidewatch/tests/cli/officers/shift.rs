@@ -7,6 +7,7 @@ use tidewatch_proof::{SensorId, SensorSecret, Sheet, Statement, secret_file};
 
 use super::gates::{adopt, documents, expect_on_the_page, follow, level};
 use super::{say, staffed};
+use crate::changes::roster;
 use crate::harness::{Site, eventually};
 
 /// Each alert's gauge, whether it stands, and whether it is acknowledged. Those that stand come first, and then the newest.
@@ -99,6 +100,8 @@ fn an_identifier_of_no_alert_is_refused_and_the_page_names_no_gauge_for_one_that
 
     // Another program can sign anything.
     let secret = SensorSecret::from_seed(secret_file::read(&site.path("bob.key")).unwrap());
+    let roster = roster(&site);
+    let bob = roster.officers().find(|id| roster.sensor(*id).is_some_and(|it| it.name == "bob")).unwrap();
     let mut last = 2; // The sheets of the approval.
     let ack =
         |index| Statement::Acknowledgement { alert: format!("{valley}-{index}-r"), note: String::new() };
@@ -106,7 +109,7 @@ fn an_identifier_of_no_alert_is_refused_and_the_page_names_no_gauge_for_one_that
     for statement in [ack(high + 1), ack(approval), unknown, ack(high)] {
         let (bytes, now_ms) =
             (statement.to_bytes().unwrap(), UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
-        for sheet in Sheet::cut(&bytes, SensorId(9), last, now_ms) {
+        for sheet in Sheet::cut(&bytes, bob, last, now_ms) {
             let entry = secret.sign(&site.valley.roster.params().network, &sheet).unwrap();
             site.run(&format!("submit --entry {}", hex::encode(entry.bytes())), "");
             last = entry.number();
