@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewatch_client::{ReadError, Reader};
 use tidewatch_proof::{Book, Entry, Evidence, LogTime, Payload, Receipt, Roster, SensorId};
-use tidewatch_rules::{Alert, Answer, Moment, Record, Rule, Rules, Take, VERSION, Watch};
+use tidewatch_rules::{Alert, Answer, EVIDENCE_MAX, Moment, Record, Rule, Rules, Take, VERSION, Watch};
 
 use crate::cap::{Draft, NAMESPACE, Received};
 use crate::dating::{Dater, Stretch};
@@ -191,6 +191,19 @@ impl<'a> Case<'a> {
             && claim.clears.is_empty()
             && self.rule.take != Take::Silence
             && reading.is_some_and(|it| it.time_ms < claim.at.time_ms)
+    }
+
+    /// Whether it cites the same single readings as that alert, and so must have its figures, whatever its follower's history.
+    fn has_figures_of(&self, alert: &Alert) -> bool {
+        let Received { claim, receipts, is_stripped, .. } = self.received;
+        self.rule.take == Take::Latest
+            && !is_stripped
+            && !alert.is_all_clear()
+            && claim.clears.is_empty()
+            && claim.evidence == alert.evidence
+            && receipts.len() == alert.gauges.len()
+            && receipts.len() < EVIDENCE_MAX
+            && receipts.iter().all(|it| it.entry.reading_count() == 1)
     }
 
     /// The run that it is compared with.
@@ -407,14 +420,18 @@ impl Replay {
     pub fn judge(&self, case: &Case<'_>) -> Result<Support, Mismatch> {
         let (claim, run) = (&case.received.claim, &self.runs[&case.run(self.from)]);
         let (index, is_all_clear) = (claim.at.index, !claim.clears.is_empty());
-        let mut in_turn = run.lineage.iter().flat_map(|(_, all)| all);
-        if in_turn.any(|it| case.compare(&case.draft(it.clone())).is_ok()) {
+        let in_turn = || run.lineage.iter().flat_map(|(_, all)| all);
+        if in_turn().any(|it| case.compare(&case.draft(it.clone())).is_ok()) {
             return Ok(Support::Whole);
         }
         if run.postdated.iter().any(|(at, _, is_over)| *at == claim.at && *is_over && case.is_postdated()) {
             return Err(Mismatch::Over);
         }
         let found = run.found[&claim.at.place()].as_ref().ok_or(Mismatch::NotRaised(index))?;
+        if let Some(it) = in_turn().find(|it| case.has_figures_of(it)) {
+            let Draft { description, .. } = case.draft(it.clone());
+            case.compare(&Draft { description, gauge: it.gauge, ..claim.clone() })?;
+        }
         let own = found.documents.iter().find(|it| it.is_all_clear() == is_all_clear);
         let waiting = run.watch.ending_at(index).filter(|it| is_all_clear && it.at.row == claim.at.row);
         let at = |it: &Alert| if case.is_postdated() { claim.at } else { it.at };

@@ -508,11 +508,35 @@ fn pair_above(above: u8) -> String {
     format!("kind = 'level'; above = {above}; agree = 2; gauges = {{ gauge-0 = 0, gauge-1 = 1 }}")
 }
 
-#[test]
-fn the_alert_of_a_follower_that_was_slow_through_two_edits_is_not_false_unless_its_reading_is_low() {
+fn slow_through_two_edits() -> (Log, [(u64, Rules); 3]) {
     let mut log = Log::new(&pair_above(3)).read(0, &[(0, 4.0)]);
     let versions = [(0, log.rules.clone()), log.edit(&pair_above(5)), log.edit(&pair_above(6))];
-    let log = log.read(1, &[(1, 1.0), (2, 7.0)]);
+    (log.read(1, &[(1, 1.0), (2, 7.0)]), versions)
+}
+
+#[test]
+#[should_panic(expected = "it is only unverified")]
+fn known_issue_the_alert_of_a_follower_that_was_slow_through_two_edits_is_verified() {
+    let (log, versions) = slow_through_two_edits();
+    assert_eq!(
+        log.verdict_through(&versions, &log.xml(&log.documents[0])),
+        Some(Whole),
+        "it is only unverified"
+    );
+}
+
+#[test]
+fn an_agreement_that_rests_on_an_edit_is_false_with_other_figures_than_its_receipts() {
+    let log = Log::new(&pair_above(3)).read(0, &[(0, 4.0)]).read(1, &[(1, 7.0)]);
+    let xml = log.xml(&Alert { from: None, ..log.documents[0].clone() });
+    let forged = [xml.replace("(4 m)", "(9 m)"), xml.replace("</description>", " Run.</description>")];
+    let verdict = |xml: &str| log.verdict_through(&[(0, log.rules.clone())], xml);
+    assert_eq!((verdict(&xml), forged.map(|it| verdict(&it))), (Some(Whole), [None; 2]));
+}
+
+#[test]
+fn the_alert_of_a_follower_that_was_slow_through_two_edits_is_not_false_unless_its_reading_is_low() {
+    let (log, versions) = slow_through_two_edits();
     let alert = &log.documents[0];
     assert_eq!(log.verdict_through(&versions, &log.xml(alert)), Some(Wording));
     let at = Moment { index: 3, row: 0, time_ms: 1_000 * (START_SECONDS + 60) };
