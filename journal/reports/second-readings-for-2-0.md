@@ -5,7 +5,7 @@ Each trial had four nodes, a debug build and four busy cores, and ran once unles
 
 ## Rows in doubt
 
-A real gauge read the rows, and a real follower ran the rules. The program was first that of `18ef8910`, and then one with `0c1f0914`.
+A real gauge read the rows, and a real follower ran the rules. The program was first that of `18ef8910`, and then had each cure in turn.
 
 ### What held
 
@@ -15,16 +15,18 @@ Six gauges in flood then got 4,692 calm rows of a second station, through 453 ki
 
 ### What did not
 
-| Input, after calm rows | `18ef8910` | With `0c1f0914` |
+| Input, after calm rows | At first | Once mended |
 |---|---|---|
 | The owner lists the known states as `station`, as the message advised, and a flood brings a third | `clear` | `unknown` |
 | A flood under another `serial_no` | `clear` | `unknown` |
 | A flood under another title, dated 30 s back | `clear` | `unknown` |
 | Another station's 60 rows of a month ago | 59 imports, and an alert | Skipped, behind a gap |
-| A flood under another `serial_no` or title, from a clock that is hours or years behind | Not run | **`clear`** |
-| A flood under another `serial_no`, once the earlier ones are declared as `station` | Not run | **`clear`** |
+| A flood under another `serial_no` or title, from a clock that is hours or years behind | `clear` | `unknown` |
+| A flood under another `serial_no`, once the earlier ones are declared as `station` | `clear` | `unknown` |
+| A new logger with an unset clock, in an export that is sorted by time | `clear` | **`clear`** |
 
-In the last two the gauge names the rows and exits with 1, and `clear` lasts until its limit has passed. A replaced logger whose clock is not yet set is such a case.
+`0c1f0914` mended the first four, and `12adb62f` and `c06437d1` the next two. The last has the bytes of an old download, and the manual states it. The gauge exits with 1, and `clear` lasts until its limit has passed.
+`12adb62f` has a price. A download with its newest row first ends in its oldest, so it costs a gap for as long as it holds one skipped row. Five in a row gave `unknown`, where four had given `clear`.
 
 ### Can the two histories be told apart, and is the default the safer one?
 
@@ -47,10 +49,15 @@ These tried the commits from `763a014d` to `d5de6505`, in builds from just befor
 | Followers that began at index 0 give the same identifiers | Always |
 | `officer ack` takes a true alert's identifier | 142 of 142 |
 | `verify` exits with 1 for a forged headline | 75 of 75 |
-| `verify` exits with 0 for a true document | 566 of 568. One gave 3, and **one gave 1** |
+| `verify` exits with 0 for a true document | 566 of 568. One gave 3, and one gave 1 |
 
-The last was an all-clear, and can be had at will. A gauge that the rule does not yet watch logs 5 m and then 1 m. Officers adopt `above = 2` for it, it logs 3 m, and they at once adopt `above = 4`.
-The new rule's own all-clear, at the reading of 1 m, is still in its wait, and goes out for the alert at 3 m. So it is dated before its alert, and `verify` does not derive it. Before `f9918dbc` that gave 3, and since then "the alert is false". Why it is not derived was not traced.
+The last was an all-clear, and could be had at will. A gauge that the rule does not yet watch logs 5 m and then 1 m. Officers adopt `above = 2` for it, it logs 3 m, and they at once adopt `above = 4`.
+The new rule's own all-clear, at the reading of 1 m, is still in its wait, and goes out for the alert at 3 m. So it is dated before its alert, and `verify` does not derive it. Before `f9918dbc` that gave 3, and since then "the alert is false". Since `58a6cd9e` no follower writes it, which the same steps showed.
+
+Three later runs also enrolled new officers between the edits, 19 times in all, with 79 versions of the rules. Each had a different build, with some of the cures up to `cb5607b8`. No gate was falsely `clear`.
+
+- A light follower passed a change of the rules in a build without `3bf0c59a`. With it, none did in such a run, and none of 600 that started just before an enrolment.
+- **In two of the three, `verify` called a true alert of silence false,** and `c08579b8` still does so for those documents. Its threshold had been edited several times. In one run the follower wrote that identifier twice, under two thresholds. This was not traced.
 
 ## Two changes of the protocol
 
@@ -73,7 +80,7 @@ These were read, and only the thaw was run.
 | `releases.rs` | Yes. Only the protocols' numbers rose |
 | `stations.rs` and `look_alikes.rs` | Yes for wrong values: every deleted expected failure has a passing successor. No for honest loggers: `Mast, ft` and `Precipitation, total, inches` were signed, and now need `remarks`. The test of a long title has another input, and looks only at the first reason |
 | `stations.rs`, for rows in doubt | Yes. The inputs and the sure rows are the same, and just the refused rows are now doubted |
-| `doubts.rs`, in `0c1f0914` | Stricter about `clear`. The case with no gap now needs a declared `station` |
+| `doubts.rs`, in `0c1f0914` and `c06437d1` | Stricter about `clear`. The case with no gap now needs `only` |
 | The thin outage, in `fd24cab3` | Stricter: eight seeds within 12 s, where there was one |
 | The starving, late liar, in `29f6ae94` and `176eba43` | Stricter. The old load must now pass on all its seeds |
 | The ambush and the long path, in `141e3c20` and `176eba43` | Stricter, after the second commit. One miss is allowed in 31 and in 255 seeds, where two in 2 and one in 31 were |
@@ -85,3 +92,18 @@ These were read, and only the thaw was run.
 | Machines that are put back, in `ea2104df` | Yes for forks, in 18 runs. Three of ten seeds must cross the edge at 0.1 s, where three of three did |
 | The officers' forged alert, in `f9918dbc` | Stricter: it must be false, and not only unverified |
 | The snapshot's digest, and the setup of the slow follower | Yes. The first rose with its kind, and the second only moved |
+| The follower's documents, the lying fronts, and the officer's id in `19c900f7` | Yes. They gained cases, and the last looks up an id that it had guessed |
+
+## The audit's changed checks
+
+These were only read. None bears on saved data, order, forgery or `clear`.
+
+| Check | As strict? |
+|---|---|
+| A refusal for doubt about the roster, in `doubt.go` | No. In an untimed stage with missing links or a limited backhaul it is now excused at every node, cut off or not |
+| The time to refuse a forgery, in `coap.go` | No. It has two round trips more, which the manual does not state |
+| Rows in a pipe at a power cut, in `programs/gauges.go` | No. If the gauge has read none since it ended well, they are given again, so that loss is no longer tried. A gauge that has not started cannot know of it |
+| An unsaved alert while nodes are hidden, in `gates.go` | It may stand for longer. The check of `clear` is the same |
+| A blackout, in `tools.go` | A little looser, since the kills of replaced nodes count toward it |
+| A gap's place, in `gauges.go` | Yes, where the log has the values in order |
+| Imports in lists, statements among lines, and false evidence | Yes |
