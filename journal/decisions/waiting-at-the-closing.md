@@ -33,11 +33,15 @@ Only the chosen ones were built. Both feeds go by the epoch of the seal, because
 
 The trial has 7 nodes on three cores of a busy machine. In each round it starts 24 light followers, enrols two officers, and has them change the rules.
 
-| Program | Starts | Past the approval under the old rules | Disbelieved their node |
-|---|--:|--:|--:|
-| As it was | 120, to the first fault | 1 | Not counted |
-| Stopping at the closing | 360 | 0 | 24, all in one change |
-| And asking again | 720 | 0 | Not counted. None said that it lacked a change |
+| Program | Starts | Past the approval under the old rules | Note |
+|---|--:|--:|---|
+| As it was | 120 | 1 | It stopped at that fault |
+| Only stopping at the closing | 360 | 0 | 24 met the 404, in 12 of the 15 changes, and disbelieved their node |
+| Both cures | 960 | 0 | 768 reached the switch. From round 28 on, the cores were too full for all to do so in the trial's 2 s |
+| As it was, side by side with the next on the same cores | 192 | 13 | 13 said that they lacked a change |
+| Both cures | 480 | 0 | All switched, and none said that |
+
+With full cores, both programs were at times stale for want of a proof: 6 and 21 times in the last two rows.
 
 The test `followers_that_lack_an_enrolment_of_officers_...` has fronts withhold the change. The old program's light and whole followers read to 58 and 59, in an epoch that ended at 33.
 
