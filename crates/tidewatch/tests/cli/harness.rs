@@ -108,9 +108,14 @@ impl Site {
     }
 
     /// What a node itself serves at a path.
+    #[track_caller]
     pub(crate) fn get(&self, node: usize, path: &str) -> Value {
-        let response = ureq::get(format!("http://{}{path}", self.address(node))).call().expect("an answer");
-        serde_json::from_reader(response.into_body().into_reader()).expect("JSON")
+        let request = ureq::get(format!("http://{}{path}", self.address(node)));
+        let response = request.config().http_status_as_error(false).build().call().expect("an answer");
+        let status = response.status();
+        let body = serde_json::from_reader(response.into_body().into_reader()).expect("JSON");
+        assert!(status.is_success(), "node {node} answers {path} with {status}: {body}");
+        body
     }
 
     pub(crate) fn wait_for_status(&self, node: usize, wanted: impl Fn(&NodeStatus) -> bool) -> NodeStatus {

@@ -65,6 +65,7 @@ fn what_a_restore_has_skipped_does_not_pass_for_checked() {
     guided.follow("Bounding the nodes' disks");
     let site = &mut guided.site;
     site.wait_for_status(3, |it| it.retention.as_ref().is_some_and(|it| it.sound() == 2));
+    wait_for_all(site);
     let receipt = site.get(3, "/v1/receipts/9000");
     (0..2).for_each(|archive| guided.stop_archive(archive));
     let site = &mut guided.site;
