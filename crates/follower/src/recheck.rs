@@ -193,17 +193,20 @@ impl<'a> Case<'a> {
             && reading.is_some_and(|it| it.time_ms < claim.at.time_ms)
     }
 
-    /// Whether it cites the same single readings as that alert, and so must have its figures, whatever its follower's history.
-    fn has_figures_of(&self, alert: &Alert) -> bool {
-        let Received { claim, receipts, is_stripped, .. } = self.received;
-        self.rule.take == Take::Latest
-            && !is_stripped
-            && !alert.is_all_clear()
-            && claim.clears.is_empty()
-            && claim.evidence == alert.evidence
-            && receipts.len() == alert.gauges.len()
-            && receipts.len() < EVIDENCE_MAX
-            && receipts.iter().all(|it| it.entry.reading_count() == 1)
+    /// The description of an alert on latest values, if it cites one single reading for each of its gauges. No follower's history
+    /// alters that.
+    fn described_by_receipts(&self) -> Option<String> {
+        let (rule, Received { claim, receipts, is_stripped, .. }) = (self.rule, self.received);
+        let vote = |receipt: &Receipt| {
+            let reading = receipt.entry.readings().next().filter(|_| receipt.entry.reading_count() == 1)?;
+            Some((reading.sensor, rule.figure(rule.measured(&reading)?)))
+        };
+        let votes = receipts.iter().map(vote).collect::<Option<BTreeMap<_, _>>>()?;
+        let is_whole = !is_stripped && votes.len() == receipts.len() && votes.len() < EVIDENCE_MAX;
+        let (clears, updates, evidence, gauges) = (Vec::new(), Vec::new(), Vec::new(), Vec::from_iter(votes));
+        let alert = Alert { gauge: None, at: claim.at, clears, updates, gauges, evidence, from: None };
+        let is_agreement = rule.take == Take::Latest && rule.agree.is_some() && claim.clears.is_empty();
+        (is_whole && is_agreement).then(|| self.draft(alert).description)
     }
 
     /// The run that it is compared with.
@@ -420,17 +423,16 @@ impl Replay {
     pub fn judge(&self, case: &Case<'_>) -> Result<Support, Mismatch> {
         let (claim, run) = (&case.received.claim, &self.runs[&case.run(self.from)]);
         let (index, is_all_clear) = (claim.at.index, !claim.clears.is_empty());
-        let in_turn = || run.lineage.iter().flat_map(|(_, all)| all);
-        if in_turn().any(|it| case.compare(&case.draft(it.clone())).is_ok()) {
+        let mut in_turn = run.lineage.iter().flat_map(|(_, all)| all);
+        if in_turn.any(|it| case.compare(&case.draft(it.clone())).is_ok()) {
             return Ok(Support::Whole);
         }
         if run.postdated.iter().any(|(at, _, is_over)| *at == claim.at && *is_over && case.is_postdated()) {
             return Err(Mismatch::Over);
         }
         let found = run.found[&claim.at.place()].as_ref().ok_or(Mismatch::NotRaised(index))?;
-        if let Some(it) = in_turn().find(|it| case.has_figures_of(it)) {
-            let Draft { description, .. } = case.draft(it.clone());
-            case.compare(&Draft { description, gauge: it.gauge, ..claim.clone() })?;
+        if let Some(description) = run.lineage.as_ref().and_then(|_| case.described_by_receipts()) {
+            case.compare(&Draft { description, gauge: None, ..claim.clone() })?;
         }
         let own = found.documents.iter().find(|it| it.is_all_clear() == is_all_clear);
         let waiting = run.watch.ending_at(index).filter(|it| is_all_clear && it.at.row == claim.at.row);

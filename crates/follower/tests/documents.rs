@@ -527,11 +527,11 @@ fn known_issue_the_alert_of_a_follower_that_was_slow_through_two_edits_is_verifi
 
 #[test]
 fn an_agreement_that_rests_on_an_edit_is_false_with_other_figures_than_its_receipts() {
-    let log = Log::new(&pair_above(3)).read(0, &[(0, 4.0)]).read(1, &[(1, 7.0)]);
-    let xml = log.xml(&Alert { from: None, ..log.documents[0].clone() });
+    let (log, versions) = slow_through_two_edits();
+    let xml = log.xml(&log.documents[0]);
     let forged = [xml.replace("(4 m)", "(9 m)"), xml.replace("</description>", " Run.</description>")];
-    let verdict = |xml: &str| log.verdict_through(&[(0, log.rules.clone())], xml);
-    assert_eq!((verdict(&xml), forged.map(|it| verdict(&it))), (Some(Whole), [None; 2]));
+    let verdict = |xml: &str| log.verdict_through(&versions, xml);
+    assert_eq!((verdict(&xml), forged.map(|it| verdict(&it))), (Some(Wording), [None; 2]));
 }
 
 #[test]
