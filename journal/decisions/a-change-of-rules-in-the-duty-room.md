@@ -52,3 +52,34 @@ Five notes each were timed in turn, on four nodes on loopback with one paused. T
 | **Two thirds of six nodes, by who answers** | 0.55 to 0.59 s | 0.07 to 0.10 s |
 
 Only officers' commands do that. It costs them one round trip, and up to 2 s if over a third of those nodes hang.
+
+## True documents that were called false
+
+Once the log's rules could refute, two true documents that had been unverified became false. So the derivation had been wrong before, and exit code 3 had hidden it.
+
+**An alert where `verify` derived an update.** The first guess was that `verify` ran one version where followers run through all. That was half of it: it did so only because the document named a first index, and the follower was wrong to name one. An edited rule that reads back drops a flood whose all-clear still waits. Over the log alone, doubt can keep that all-clear back, and the old alert then stands. The follower now marks such a subject as resting on the edit, which also mends the verdict under `--rules`. And `verify` derives every document through the versions, which by itself made the two kept documents verify.
+
+**An all-clear from before its alert.** The guess was that the derivation lacked it. It was never asked, since a document that refers to a later one is refused on sight, and rightly. The edited rule had its own all-clear waiting, from an earlier flood, and gave that to the alert that it took over. Had the edit come 5 s later, the alert would have waited for the next low reading. Now it does so either way, and no such document is written. No release has written one under this version of the rules.
+
+**What counts as proof.** A stand-in keeps every gauge high until it sees it low, and has only a part of its window. So after an edit, a slow follower can differ from the derivation in references, in where it gives a document, in a sum, and in which gauges agree.
+
+| Option | Outcome |
+|---|---|
+| Never say false of a document that names no first index | Not built. The first case named one, and a forger need only leave it out |
+| Derive every history of slowness and restarts | Not built. The histories multiply with each version |
+| **Refute by what no history alters** | That is the wording, a tipping reading that is not high, an all-clear while the rule holds, and the description of a document that names its first index |
+| And by the figures of an agreement on latest values, if a derived alert cites the same readings | Almost no gain: 46 of 193 forged values and descriptions stayed unverified, against 49 of 198. A later version with no alert at that reading left them possible |
+| **And by the figures in such an agreement's own receipts** | 24 of 174 |
+
+The trial has nine rivers, 18 rules, and edits and suspensions at random for 90 s on four real nodes. One follower keeps up, and another is paused or killed every few seconds. Each of the first one's documents is also forged once, in its headline, a value or its description.
+
+| Documents | Verified | Unverified | False |
+|---|--:|--:|--:|
+| Of the follower that kept up, in six runs | 847 | 0 | 0 |
+| Of the other, where they differ from those | 539 | 19 | 0 |
+| Forged, with the nodes, in the last two runs | 0 | 38 | 223 |
+| The same by evidence alone | 0 | 48 | 213 |
+
+A forgery at a reading from before the log's first rules is only unverified, since a follower may then have run a file.
+
+One false verdict remains possible. Offline, evidence rules out a later version if the version in force has used the identifier, but a slow follower may not have. It takes a follower that is still reading back at the next edit, and evidence from before that edit. To allow for it would leave offline forgeries of an agreement unverified long after each edit.
