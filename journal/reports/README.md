@@ -38,6 +38,7 @@ These are reviews, checks and figures. Each is true of the commits that it names
 | [three-unexplained-events](three-unexplained-events.md) | Three unexplained events, tried again |
 | [second-reading-of-the-changed-tests](second-reading-of-the-changed-tests.md) | Do the scripts of the earlier bugs pass, and are the changed tests as strict as they were? |
 | [sites-on-1000-nodes](sites-on-1000-nodes.md) | Do the sites keep their figures among 1,000 real nodes? |
+| [figures-of-2-0](figures-of-2-0.md) | How does 2.0 stand on one idle machine, beside `8bd0aed1` and Simplex? |
 | [many-machines-for-2-0](many-machines-for-2-0.md) | What do 1,000 and 4,000 real nodes take in floods, under attack and in sites? |
 | [reading-of-the-new-wire](reading-of-the-new-wire.md) | Do the new wire, the stamps and the upgrade from `8bd0aed1` hold, and are the changed tests as strict? |
 | [outside-check-of-sites-and-officers](outside-check-of-sites-and-officers.md) | Which promises held on real nodes with sites, officers, outlets, the one restore and an upgrade from `8bd0aed1`? |
