@@ -37,7 +37,7 @@ Only the last was built, so the others have no figures.
 | Rain and any counter's total are skipped, behind a gap | Totals of 11, 40 and 13 would give 29 mm. To skip them as before signed no gap, since the next total holds a skipped one's rain | A gap, and then 2 mm |
 | A doubted second value for one time is skipped, behind a gap | A table that has two stations at each time merges them | The first station's values stand alone |
 | Rows under a doubted title are still skipped, but behind a gap | `clear` until the limit, if the title held a state | `unknown` at once |
-| The spool signs the gaps, and only for new rows | Each download that overlapped an old flood would put the gate in doubt again | No further gap |
+| The spool signs a doubted level's gaps, and only if the row is new | Each download that overlapped an old flood would put the gate in doubt again | No further gap |
 
 A row under the field's first text is sure again. So an honest logger has its all-clear without its owner: at its second calm row, or once window and hold are served.
 The gauge names the text and the cure for each doubted row, in a dry run too, and exits with 1. `--import` skips such rows, since an import raises no alert.
@@ -63,7 +63,8 @@ It gave 4,692 calm rows of a second station in a flood, on four real nodes, thro
 | Another station's download of a month ago | 59 of its 60 rows became imports | A doubted row from over a week before the spool's last is skipped, behind a gap |
 
 Its next pass found that a new name under a clock that is over an hour behind still got no gap, as with a replaced logger whose clock is not yet set. Age had been the only sign that a row came again with an overlapping download.
-Now the input must also end in a sure row of a later time. So an overlapping download still costs no gap, unless it ends in doubted rows. One shape is left: a table with its newest rows first, in which the new logger's rows stand above the old one's and are dated before them.
+We then also asked that the input end in a sure row of a later time. The reader showed that an export which is sorted by time still passed, and that one with its newest rows first now had a gap at each download.
+That would have been a third special case, so the test of age has gone: a row that is skipped for its name always has a gap. The price is that downloads which overlap such a row leave the gate `unknown` until the owner declares the cure, which the gauge names each time.
 
 ## The price
 

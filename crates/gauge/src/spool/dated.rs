@@ -18,7 +18,7 @@ use crate::delivery::Rows;
 
 /// Forgotten rows from a logger whose clock was ahead must not keep the present river from the log. So they refuse no
 /// row that is dated this close to the gauge's clock.
-pub(super) const PRESENT_MS: u64 = 3_600_000;
+const PRESENT_MS: u64 = 3_600_000;
 
 /// A kind, and a value with no zeros at its end.
 type Key = (u8, i32, i16);

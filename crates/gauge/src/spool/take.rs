@@ -92,9 +92,6 @@ impl Spool {
             }
             batch.notices.extend(is_late.then_some(HAS_WAITED));
             batch.refused += &message.rows.kept;
-            let ending = message.rows.with_losses().last();
-            let sure_end_ms = ending.and_then(Result::ok).filter(|row| row.doubt.is_none());
-            let sure_end_ms = sure_end_ms.map(|row| row.sample.time_ms);
             for item in message.rows.with_losses() {
                 // A gap among old records would put the present in doubt, so none is held against the rain before it.
                 let rain = if message.rows.are_imported { &mut Rain::default() } else { &mut next.hot.rain };
@@ -104,11 +101,9 @@ impl Spool {
                 }
                 judged.further.into_iter().for_each(|(values, why)| batch.refuse(&values, why));
                 batch.notices.extend(judged.notices);
-                if judged.skips_in_doubt && !message.rows.are_imported {
-                    let time_ms = item.map_or_else(|lost| lost.time_ms, |row| Some(row.sample.time_ms));
-                    let is_past = next.is_past(time_ms, sure_end_ms, now_ms);
-                    let has_gap = !is_past && next.end_in_gap(&self.mirror);
-                    batch.notices.extend(has_gap.then_some(MAY_BE_OWN));
+                // Its date cannot show that it is of the past, since a new logger's clock may be behind.
+                if judged.skips_in_doubt && !message.rows.are_imported && next.end_in_gap(&self.mirror) {
+                    batch.notices.push(MAY_BE_OWN);
                 }
                 let (Ok(row), Some(verdict)) = (item, judged.verdict) else { continue };
                 match verdict {
@@ -260,14 +255,6 @@ impl State {
             let row = Row::new(sample, *is_dated);
             self.push(Stored(row));
         }
-    }
-
-    /// Whether a skipped row of this time is of the past, and so comes again with each download. Its age alone cannot say so,
-    /// since a new logger's clock may be behind. So its input must end in a sure row of a later time.
-    fn is_past(&self, time_ms: Option<u64>, sure_end_ms: Option<u64>, now_ms: u64) -> bool {
-        time_ms.zip(self.hot.dated).is_some_and(|(time_ms, all)| {
-            time_ms < all.last && time_ms + dated::PRESENT_MS < now_ms && sure_end_ms > Some(time_ms)
-        })
     }
 
     /// It tells whether that took a new one.
