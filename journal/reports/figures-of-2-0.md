@@ -49,10 +49,12 @@ This is the drill of `benchmarks/rates crowd --nodes 1000`: 30 s with files in m
 |---|---|---|---|
 | Old | 40, 18, 25 | 55, 31, 37 | 98, 97, 98 |
 | New | | **failed, three times** | |
+| `62293508`, one run | 25 | **38** | 98 |
 
 The new drill ended with "Too many open files" just after the load, under a limit of 20,000. Its last lines of progress gave a p99 of 24, 25 and 23 s, with 16,000 to 29,000 readings still waiting, so the whole p99 would not compare.
 One run of 700 nodes failed in the same way, after a line with 1.9 s.
 The drill had been given [a thread of gauges for each eight nodes](../decisions/fewer-ways.md#the-drills-gauges-starved), each with connections of its own, and that had never run above 132 nodes on a machine. `62293508` bounds those threads by the limit.
+Its one run was on a third machine, with 32 code units and no link-time optimisation. It ended, saved every reading, and lies within the old program's range.
 
 A node has 32 ms/s here, the drill's share included. At the measured 9.7 µs each, the readings alone take 20, and at the roofline 9. The 14 s that the aim was set against came from a machine with AVX-512.
 
