@@ -145,7 +145,9 @@ impl<'a> Case<'a> {
             .filter(|it| rule.gauges.contains_key(&it.sensor))
             .ok_or_else(not_raised)?;
         let measured = rule.measured(&reading).ok_or_else(not_raised)?;
-        if claim.clears.iter().chain(&claim.updates).any(|at| at.place() >= (index, claim.at.row))
+        // Silences need not fall due in the order of their gauges' last readings.
+        let updated = claim.updates.iter().filter(|_| rule.take != Take::Silence);
+        if claim.clears.iter().chain(updated).any(|at| at.place() >= (index, claim.at.row))
             || claim.from() > Some(index)
         {
             return Err(not_raised());
@@ -410,11 +412,12 @@ impl Replay {
     }
 
     /// Whether it gives any document with that one's identifier, which no later version of the rule can then have.
+    /// After an edit that is never sure, since a follower that is still reading back may not have written it.
     pub fn has_taken(&self, case: &Case<'_>) -> bool {
         let (claim, run) = (&case.received.claim, &self.runs[&case.run(self.from)]);
         match &run.lineage {
+            _ if run.is_edited => false,
             Some((_, documents)) => documents.iter().any(|it| it.at.place() == claim.at.place()),
-            None if run.is_edited => false,
             None => run.found[&claim.at.place()].as_ref().is_some_and(|it| !it.documents.is_empty()),
         }
     }

@@ -339,6 +339,26 @@ fn an_alert_of_a_long_silence_has_not_expired_when_it_is_raised() {
 }
 
 #[test]
+fn a_silence_that_an_edit_makes_longer_has_no_second_alert() {
+    let wait = |log: &mut Log, minutes: std::ops::Range<u64>| {
+        (12 * minutes.start..12 * minutes.end)
+            .for_each(|step| log.append(LogTime::from_bits(START_SECONDS + 5 * step), None));
+    };
+    let [mut before, mut after] = [2, 5].map(|above| {
+        Log::new(&format!("kind = 'level'; take = 'silence'; above = {above}; silent_after = '1m'"))
+            .read(0, &[(0, 1.0)])
+    });
+    wait(&mut before, 1..4);
+    wait(&mut after, 1..4);
+    assert_eq!((before.documents.len(), after.documents.len()), (1, 0));
+    after.watch.take_over(before.watch.standing());
+    wait(&mut after, 4..10);
+    assert_eq!(after.documents, []);
+    assert!(after.watch.standing().high.contains_key(&SensorId(0)));
+    assert_eq!(after.read(0, &[(10, 1.0)]).documents[0].clears, [before.documents[0].at]);
+}
+
+#[test]
 fn an_alert_from_a_clock_that_is_days_behind_has_not_expired_when_it_is_raised() {
     let log = Log::new(LEVEL).read(1, &[(7 * 24 * 60, 1.0)]).read(0, &[(0, 4.0)]);
     let xml = log.xml(&log.documents[0]);
@@ -557,10 +577,9 @@ fn a_sum_over_the_part_of_its_window_that_a_stand_in_has_read_is_not_false() {
 }
 
 /// The second version's stand-in raises nothing, so the third can use the identifier. Evidence from before the third's approval
-/// then refutes its alert.
+/// must not refute its alert.
 #[test]
-#[should_panic(expected = "a slow follower has not used it")]
-fn known_issue_an_identifier_counts_as_taken_only_if_slow_followers_have_used_it_too() {
+fn an_identifier_counts_as_taken_only_if_slow_followers_have_used_it_too() {
     let mut log = Log::new(&pair_above(6)).read(0, &[(0, 4.0)]);
     let versions = [(0, log.rules.clone()), log.edit(&pair_above(3))];
     let log = log.read(1, &[(1, 4.0)]);

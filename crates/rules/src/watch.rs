@@ -469,7 +469,9 @@ impl Watch {
         let surplus = self.rule.agree.map_or(Some(0), |agree| self.known.high.len().checked_sub(agree));
         // Gauges that were taken over can make a rule hold before it has had an alert.
         let is_untold = surplus.is_some() && !self.known.raised.contains_key(&gauge);
-        if !(is_new && surplus == Some(0) || is_untold) {
+        // A silence that an edit has made longer falls due again, at the reading whose alert still stands.
+        let stands = self.known.raised.get(&gauge).is_some_and(|all| all.contains(&at));
+        if stands || !(is_new && surplus == Some(0) || is_untold) {
             return Vec::new();
         }
         let ended = self.known.ending.remove(&gauge).map(|it| self.end(it));
