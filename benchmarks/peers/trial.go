@@ -47,7 +47,7 @@ func runTrial(ctx context.Context, o options, t trial, made valley) (result, err
 	readings := made.sign(int((o.warmUp + o.measured + o.drain).Seconds() * float64(t.Rate)))
 	requests := plan(t, readings, map[bool]int{false: 64, true: 512}[contestant.takesBytes])
 	syscall.Sync() // The disk must not still be busy with the last trial, or with a build.
-	pids, stop, err := startAll(contestant.commands, o.coresEach)
+	pids, stop, err := startAll(contestant.commands, o.coresEach, folder)
 	defer stop()
 	if err != nil {
 		return result{}, err
@@ -100,7 +100,7 @@ func settle(ctx context.Context, nodes int) {
 }
 
 // startAll gives the processes' ids, and a function that ends them, to be called even after an error.
-func startAll(commands [][]string, coresEach int) (pids []int, stop func(), err error) {
+func startAll(commands [][]string, coresEach int, folder string) (pids []int, stop func(), err error) {
 	var started []*exec.Cmd
 	stop = func() {
 		for _, cmd := range started {
@@ -118,6 +118,8 @@ func startAll(commands [][]string, coresEach int) (pids []int, stop func(), err 
 		}
 		cmd := exec.Command("nice", append([]string{"-n", nodeNiceness}, words...)...)
 		cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), "TIDEWATCH_LOG=warn")
+		// Trials share their keys, so a node that found an earlier trial's stamp would take its journal for lost.
+		cmd.Env = append(cmd.Env, "CACHE_DIRECTORY="+folder, "RUNTIME_DIRECTORY="+folder)
 		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		if err := cmd.Start(); err != nil {
 			return nil, stop, err
