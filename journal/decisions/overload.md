@@ -58,7 +58,7 @@ The node sent runs of shards as one large frame, and the audit's network lost su
 
 ## The curve as it stands
 
-[The manual](../../docs/performance.md#overload) has the curve with only the rule that no burst proves a rate. In the first 29 s of the largest surge, on a crowded machine, that rule saved 2,374, 2,544 and 2,335 readings a second,
+[A report](../reports/figures-of-1-0.md#overload) has the curve with only the rule that no burst proves a rate. In the first 29 s of the largest surge, on a crowded machine, that rule saved 2,374, 2,544 and 2,335 readings a second,
 against 1,831, 1,739 and 1,179 without it. The aim was 90% of the peak at ten times the capacity, and it is met. Two things are not traced:
 
 - On full links, a surge of 8,000 or more saves about 500 readings a second for its first 2 to 4 s. A lesser surge drains sooner, so that start weighs more in its figure.

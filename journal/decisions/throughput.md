@@ -3,7 +3,7 @@
 ## The problem
 
 0.1.0 logged 15,500 readings a second at most. [Allowances](the-door.md) replaced that cap, but nobody had looked for the next limit. The aims were 200,000 a second within 1 s on four nodes of two cores,
-50,000 without vector instructions, twice the rate of Simplex and CometBFT, and a cold start of 40,000 gauges on four cores. A first search showed none of the four. [The manual](../../docs/performance.md#throughput) has the figures after [the second](#the-second-search) and [the third](#the-third-search).
+50,000 without vector instructions, twice the rate of Simplex and CometBFT, and a cold start of 40,000 gauges on four cores. A first search showed none of the four. [The manual](../reports/figures-of-1-0.md#throughput) has the figures after [the second](#the-second-search) and [the third](#the-third-search).
 
 The first aim was set for a processor with AVX-512 IFMA. The only idle machine was an AMD EPYC of family 25, which has AVX2 alone, so every rate here is from that.
 Profiles are from a crowded machine with IFMA.
@@ -147,7 +147,7 @@ With IFMA, the four busiest protocol threads went from 1.19 and 1.22 times the o
 
 ## Each miss and its cause
 
-[The final figures](../../docs/performance.md#throughput) are of the code of `db133893`, but for a comment. The backlogs and the thin link are of `bc6f872f`.
+[The final figures](../reports/figures-of-1-0.md#throughput) are of the code of `db133893`, but for a comment. The backlogs and the thin link are of `bc6f872f`.
 
 | Row | Attacks | What is known of the cause |
 |---|---|---|
