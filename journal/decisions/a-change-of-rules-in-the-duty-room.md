@@ -82,4 +82,8 @@ The trial has nine rivers, 18 rules, and edits and suspensions at random for 90 
 
 A forgery at a reading from before the log's first rules is only unverified, since a follower may then have run a file.
 
-One false verdict remains possible. Offline, evidence rules out a later version if the version in force has used the identifier, but a slow follower may not have. It takes a follower that is still reading back at the next edit, and evidence from before that edit. To allow for it would leave offline forgeries of an agreement unverified long after each edit.
+Two false verdicts were left after that, and the table is from before their cures.
+
+**A silence that an edit made longer fell due again.** Its second alert had the first one's identifier and referred to itself, and `verify` refuses that on sight. The second reader saw it in two runs of three. An alert that stands at that very reading is now not raised again. By reading, silences also need not fall due in the order of their readings, so `verify` no longer asks that of them.
+
+**Old evidence.** Offline, evidence rules out a later version if the version in force has used the identifier, but a slow follower may not have. It takes a follower that is still reading back at the next edit, and evidence from before that edit. So evidence alone now refutes no document of an edited rule. The price is that such a forgery gives 3 offline, with the reason that the log's rules do not bear it out, and 1 only with the nodes. A true alert that is called false is the worse fault.
