@@ -117,6 +117,18 @@ fn a_lifted_probe_raises_nothing_even_if_its_readings_come_later_and_is_in_doubt
     assert_eq!(night.tick(&[4.0]), Alert);
 }
 
+/// Without the suspension, that reading would shut the gate. The pause is too short to be a silence.
+#[test]
+fn a_high_reading_that_a_past_suspension_hides_leaves_no_gate_open() {
+    let mut night = Night::new(ONE);
+    assert_eq!([night.tick(&[1.0]), night.suspend(0, 2), night.tick(&[])], [Clear, Unknown, Unknown]);
+    assert_eq!([night.tick(&[1.0]), night.tick(&[1.0])], [Clear, Clear]);
+    night.report(0, 2, 9.0);
+    assert_ne!(night.watches[1].state(night.now()).answer, Clear);
+    assert_eq!([night.answer(), night.tick(&[1.0])], [Unknown, Clear]);
+    assert_eq!(night.documents, []);
+}
+
 #[test]
 fn suspending_a_high_gauge_gives_doubt_and_only_low_readings_give_the_all_clear() {
     let mut night = Night::new(ONE);
