@@ -109,13 +109,19 @@ Simplex and the new program took turns in `benchmarks/peers`, with the settings 
 
 | | Simplex | New | Ratio | Aim |
 |---|---|---|--:|--:|
-| 16 nodes: thousands a second within 1 s | 105, 105, 90 | at least 105, in each run | **1.0 shown** | 2 |
-| 64 nodes | 18, 21, 15 | at least 24, in each run | **1.3 shown** | 2 |
+| 16 nodes: thousands a second within 1 s | 105, 105, 90 | at least 105, in each run | **1.0** | 2 |
+| The same, second series | under 105, under 105, 105 | under 120, 120, under 120 | 1.1, of the best runs | 2 |
+| 64 nodes | 18, 21, 15 | at least 24, in each run | **1.3** | 2 |
+| The same, second series | under 18, under 18, 18 | under 28, in each run | none | 2 |
 | 16 nodes with 25 ms of delay: p50, ms | 137, 134, 139 | 254, 253, 256 | **1.9** | 1 |
 | Their p99, ms | 151, 154, 181 | 407, 398, 387 | | |
 
-**Our higher rates were not measured, since the benchmark failed.** In all six climbs the second trial's valley did not start, and its nodes asked for an operator. The trials of one call share their keys, so we guess that the nodes took their new folders for lost journals. That is not traced.
-Twice Simplex is unlikely all the same, as the cores were 70% busy at 105, and 80% at 24.
+**The first series did not reach our higher rates, since the benchmark failed.** In all six climbs the second trial's valley did not start, and its nodes asked for an operator. The trials of one call share their keys, so we guessed that the nodes found the first trial's stamps and took their journals for lost.
+`24b26346` gives each trial its own folder for stamps. With it a second trial started and passed its checks, at 16 nodes. That is one case, since the other five climbs ended at their first rate, and we did not run the commit before it.
+
+**The second series, with `24b26346`, shows that we missed twice Simplex at both sizes.** It ran on 32 AMD EPYC cores without AVX-512. Our climbs were to be 120, 135, 150 and 180 thousand at 16 nodes, and 28, 32 and 38 at 64, but a climb ends at its first miss. We held 120 in one run, where 135 failed, and never held 28.
+The host was unsteady, and withheld up to 18% of the processor time. Simplex too did worse than before. But we also missed 28 with only 0.1% withheld, at a p99 of 1,145 ms, and with 0.5%, when over 1% of the readings stayed unsaved.
+Neither system was run below its first rate, so the medians of this series give no ratio. The ratios in bold are of the first series' medians.
 
 **The direct ways gained nothing here.** [The simulator](../decisions/skimming.md#a-small-valley-with-delay) had promised 156 ms, for 474 kB/s. These nodes sent 273 to 316 kB/s, so they seem not to have taken them, though the cores were only 15% busy. That is not traced. Seven hops of 25 ms are 175 ms, and the direct ways' four are 100.
 
