@@ -23,10 +23,10 @@ Six gauges in flood then got 4,692 calm rows of a second station, through 453 ki
 | Another station's 60 rows of a month ago | 59 imports, and an alert | Skipped, behind a gap |
 | A flood under another `serial_no` or title, from a clock that is hours or years behind | `clear` | `unknown` |
 | A flood under another `serial_no`, once the earlier ones are declared as `station` | `clear` | `unknown` |
-| A new logger with an unset clock, in an export that is sorted by time | `clear` | **`clear`** |
+| A new logger with an unset clock, in an export that is sorted by time | `clear` | `unknown`, but for [one case](#the-final-program) |
 
-`0c1f0914` mended the first four, and `12adb62f` and `c06437d1` the next two. The last has the bytes of an old download, and the manual states it. The gauge exits with 1, and `clear` lasts until its limit has passed.
-`12adb62f` has a price. A download with its newest row first ends in its oldest, so it costs a gap for as long as it holds one skipped row. Five in a row gave `unknown`, where four had given `clear`.
+`0c1f0914` mended the first four, and `12adb62f` and `c06437d1` the next two. The last has the bytes of an old download, so since `708ac265` both have a gap.
+`12adb62f` has a price. A download with its newest row first ends in its oldest, so it costs a gap for as long as it holds one skipped row. Five in a row gave `unknown`, where four had given `clear`. Since `708ac265` a download in either order costs that.
 
 ### Can the two histories be told apart, and is the default the safer one?
 
@@ -57,7 +57,7 @@ The new rule's own all-clear, at the reading of 1 m, is still in its wait, and g
 Three later runs also enrolled new officers between the edits, 19 times in all, with 79 versions of the rules. Each had a different build, with some of the cures up to `cb5607b8`. No gate was falsely `clear`.
 
 - A light follower passed a change of the rules in a build without `3bf0c59a`. With it, none did in such a run, and none of 600 that started just before an enrolment.
-- **In two of the three, `verify` called a true alert of silence false,** and `c08579b8` still does so for those documents. Its threshold had been edited several times. In one run the follower wrote that identifier twice, under two thresholds. This was not traced.
+- In two of the three, `verify` called a true alert of silence false, and `c08579b8` still did so for those documents. Its threshold had been edited several times. In one run the follower wrote that identifier twice, under two thresholds. Since `0dae2098` no follower writes the second.
 
 ## Two changes of the protocol
 
@@ -107,3 +107,32 @@ These were only read. None bears on saved data, order, forgery or `clear`.
 | A blackout, in `tools.go` | A little looser, since the kills of replaced nodes count toward it |
 | A gap's place, in `gauges.go` | Yes, where the log has the values in order |
 | Imports in lists, statements among lines, and false evidence | Yes |
+
+## The final program
+
+Another model, which wrote none of these changes, tried the release build of `6d0a5ecf` on four real nodes with real followers. Up to six valleys shared four cores.
+
+| Trial | Result |
+|---|---|
+| A flood under a new name, from a clock that is hours or years behind, or outside a declared `station` | `unknown` |
+| The same with an unset clock, in an export that is sorted by time | `unknown` |
+| The same, if the export also has two or three unread rows of the former logger | **`clear` at 4 m, until the next download** |
+| The cures: `station` with both names, `only`, and `remarks` for a state or a title | `clear` by the second download, and `alert` in a flood |
+| `station` or `only`, while the clock stays unset | `unknown`, and `alert` in a flood |
+| `station` with only the new name, while the export still has the old one | A gap in each download, so an alert did not end |
+| `remarks` for `serial_no`, which the gauge does not advise | No cure: `unknown` |
+| A silence whose `above` goes from 2 to 5 to 3, in three timings, with a light and a whole follower | One alert each, an all-clear when the gauge returned, and 12 of 12 documents verified. With the same steps `c08579b8` wrote the identifier twice, and called it false |
+| 56 versions of the rules and 17 enrolments in two runs, under kills and pauses | No false `clear`. All 263 true documents verified, online and offline |
+
+In the open case the gap stands where the skipped row does, so the former logger's last rows follow it. Those were seconds old. Rows that were minutes old gave `unknown`, which was not traced. The gauge exits with 1, and no test expects this failure. A gap after the input's last row should cure it, but was not tried.
+
+These changes of tests were only read.
+
+| Commit | As strict? |
+|---|---|
+| `c06437d1` and `708ac265` | Stricter about `clear`. Two cases that forbade a gap now demand one, which is the fix's price. Each has a new case in which the cure leaves none |
+| `0dae2098` | No for forgeries: offline, a forged figure or headline after an edit now gives 3, where the test demanded 1. Online, or with `--rules`, the tested forgeries still give 1. Stricter for true documents, with a new test and an expected failure that now passes |
+| `fb2ba101` | Yes. The wait is in the set-up, before the damage, and a refused request still fails |
+| `fe4dce7c` | Stricter. The old test keeps its assertions, and the expected failure is a new demand |
+| `59d9ad3f` | Stricter for the paused follower and the suspension, and there are two more planted bugs. No for the old journal's planted bug, which now removes two defences, so nothing shows that the loss of `forget` alone is caught |
+| `aceec43e` | Yes. The scenario gains a kill, and keeps its seeds and the count that it demands. It now shows the bug in a second life, and the first has planted bugs of its own |
