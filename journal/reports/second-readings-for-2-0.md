@@ -110,7 +110,7 @@ These were only read. None bears on saved data, order, forgery or `clear`.
 
 ## The final program
 
-Another model, which wrote none of these changes, tried the release build of `6d0a5ecf` on four real nodes with real followers. Up to six valleys shared four cores.
+Another model, which wrote none of these changes, tried the release build of `6d0a5ecf` on four real nodes with real followers. Several valleys shared four cores.
 
 | Trial | Result |
 |---|---|
@@ -122,7 +122,7 @@ Another model, which wrote none of these changes, tried the release build of `6d
 | `station` with only the new name, while the export still has the old one | A gap in each download, so an alert did not end |
 | `remarks` for `serial_no`, which the gauge does not advise | No cure: `unknown` |
 | A silence whose `above` goes from 2 to 5 to 3, in three timings, with a light and a whole follower | One alert each, an all-clear when the gauge returned, and 12 of 12 documents verified. With the same steps `c08579b8` wrote the identifier twice, and called it false |
-| 56 versions of the rules and 17 enrolments in two runs, under kills and pauses | No false `clear`. All 263 true documents verified, online and offline |
+| 56 versions of the rules and 17 enrolments in two runs, under kills and pauses | No false `clear`. All 263 true documents verified, online and offline. Online, 88 of 88 forgeries gave 1 |
 
 In the open case the gap stands where the skipped row does, so the former logger's last rows follow it. Those were seconds old. Rows that were minutes old gave `unknown`, which was not traced. The gauge exits with 1, and no test expects this failure. A gap after the input's last row should cure it, but was not tried.
 
