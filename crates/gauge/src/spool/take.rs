@@ -92,6 +92,7 @@ impl Spool {
             }
             batch.notices.extend(is_late.then_some(HAS_WAITED));
             batch.refused += &message.rows.kept;
+            let mut has_skipped = false;
             for item in message.rows.with_losses() {
                 // A gap among old records would put the present in doubt, so none is held against the rain before it.
                 let rain = if message.rows.are_imported { &mut Rain::default() } else { &mut next.hot.rain };
@@ -102,8 +103,9 @@ impl Spool {
                 judged.further.into_iter().for_each(|(values, why)| batch.refuse(&values, why));
                 batch.notices.extend(judged.notices);
                 // Its date cannot show that it is of the past, since a new logger's clock may be behind.
-                if judged.skips_in_doubt && !message.rows.are_imported && next.end_in_gap(&self.mirror) {
-                    batch.notices.push(MAY_BE_OWN);
+                if judged.skips_in_doubt && !message.rows.are_imported {
+                    has_skipped = true;
+                    batch.notices.extend(next.end_in_gap(&self.mirror).then_some(MAY_BE_OWN));
                 }
                 let (Ok(row), Some(verdict)) = (item, judged.verdict) else { continue };
                 match verdict {
@@ -120,6 +122,10 @@ impl Spool {
                     }
                     Verdict::Unsure(row) => batch.refuse(&row.sample, BadInput::Forgotten),
                 }
+            }
+            // Nor can its place, in an export that is sorted by date.
+            if has_skipped {
+                next.end_in_gap(&self.mirror);
             }
         }
         let has_imports = next.find_imports(&batch.suspects, deliveries, now_ms);
