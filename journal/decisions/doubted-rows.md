@@ -66,6 +66,8 @@ Its next pass found that a new name under a clock that is over an hour behind st
 We then also asked that the input end in a sure row of a later time. The reader showed that an export which is sorted by time still passed, and that one with its newest rows first now had a gap at each download.
 That would have been a third special case, so the test of age has gone: a row that is skipped for its name always has a gap. The price is that downloads which overlap such a row leave the gate `unknown` until the owner declares the cure, which the gauge names each time.
 
+A last reading found that two unread rows of the former logger, behind the skipped ones in a sorted export, gave `clear` until the next download. So a gap now also follows the rows that came with a skipped one. The reader's script then gave `unknown` in all three of its cases, on real nodes.
+
 ## The price
 
 - Another station's levels do get into the log, each between gaps, and can raise a false alert. A low one can too, as the base of a rise, which it must be for an honest rise among doubted rows to alert. Officers can reject them. A field that surely names a station, such as `site`, still keeps them out.

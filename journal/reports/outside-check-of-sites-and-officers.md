@@ -66,3 +66,31 @@ The first run drew no approval of a revoked officer's proposal and no withdrawal
 
 No run had over 13 nodes, TLS, a fleet's list, a gauge that polls, a slow gauge's period, a restore that loses entries, a site that liars own, or officers among lying nodes. No bytes were counted on a backhaul.
 `years`, `rest`, `quiet`, `quiet-power`, `lull`, `dry`, `hung`, `ailing`, `handover`, `behind`, `jitter`, `far` and `beyond` were not run, and nor were the planted bugs or the swarm. The tests that [the coverage](../../audit/coverage.md) names for the new promises were chosen by their files' names.
+
+## Repeated after the fixes
+
+Findings [1](../decisions/waiting-at-the-closing.md), [2 and 9](../decisions/a-change-of-rules-in-the-duty-room.md) were mended. The checker's own script then repeated 14 plans on a release build of `6d0a5ecf`, with the new seed 573976 and 16 cores.
+One change of the product came later: a gauge signs one more gap behind a row that it skips for its name, which no plan has.
+
+**No run within the bound forked the log, lost a saved reading or logged a forgery.** They recorded 6.1 million events and 1.1 million entries. The worst p99 of a stage that promises 3 s was 1.5 s, and no node held over 102 MB.
+
+| Plan | Verdict |
+|---|---|
+| `liars`, `rosters`, `chaos` with sites, `duty`, `field`, `wayout`, `restore` | Every check held |
+| `upgrade` on two seeds, and `changeover`, all from `8bd0aed1` | Every check held |
+| `control` | The twins forked the log, and were caught |
+| `power`, `twins` | **P42 broke,** in 8 and 36 cases of `overloaded`. Those that were printed are like finding 7 |
+| `mesh` | **P42 broke** once in 33,482 cases. Behind an overfilled backhaul, a request to `/l` waited 8 s and was told that the node was catching up. That is like finding 5, and is not traced further |
+| The trials of findings 1 and 2 | Both pass |
+
+The swarm ran 24,300 new seeds from 5,000,000 on, with the final protocol, and none broke a promise. Of those, 700 had sites, 1,800 had missing links, 8,000 rested, and 2,200 changed the roster. [The planted bugs](planted-bugs-of-2-0.md) have their own report.
+
+## A fresh machine
+
+All of `.ci/run` ran in a minimal Debian 12 that had only a C compiler, git, curl and Rust. It installed the rest, said that it skipped the test of S3, and took 30 minutes beside other work. That includes the Debian package's trial in a new system.
+There `cargo install --git` also built the program from a local URL. Outside the checkout, four of its nodes saved and verified a reading, and three of them saved another.
+
+Two of 3,038 tests were red in that run:
+
+- One took an officer's id for 9, but the ids of officers who are enrolled together follow their random keys. It failed 9 times in 15, and none in 12 once it looked the id up.
+- One got 503 for a receipt, 10 s into a test that takes 30 to 60. At that point it asks a node that may still be catching up after the set-up's restore, so it now waits for health first. Twelve further runs did not show it again, so that cause is inferred. The test now prints the node's reason.

@@ -116,7 +116,7 @@ Another model, which wrote none of these changes, tried the release build of `6d
 |---|---|
 | A flood under a new name, from a clock that is hours or years behind, or outside a declared `station` | `unknown` |
 | The same with an unset clock, in an export that is sorted by time | `unknown` |
-| The same, if the export also has two or three unread rows of the former logger | **`clear` at 4 m, until the next download** |
+| The same, if the export also has two or three unread rows of the former logger | **`clear` at 4 m, until the next download.** That was [mended afterwards](../decisions/doubted-rows.md#what-a-second-reader-found), and only its writer reran the trial |
 | The cures: `station` with both names, `only`, and `remarks` for a state or a title | `clear` by the second download, and `alert` in a flood |
 | `station` or `only`, while the clock stays unset | `unknown`, and `alert` in a flood |
 | `station` with only the new name, while the export still has the old one | A gap in each download, so an alert did not end |
@@ -124,7 +124,7 @@ Another model, which wrote none of these changes, tried the release build of `6d
 | A silence whose `above` goes from 2 to 5 to 3, in three timings, with a light and a whole follower | One alert each, an all-clear when the gauge returned, and 12 of 12 documents verified. With the same steps `c08579b8` wrote the identifier twice, and called it false |
 | 56 versions of the rules and 17 enrolments in two runs, under kills and pauses | No false `clear`. All 263 true documents verified, online and offline. Online, 88 of 88 forgeries gave 1 |
 
-In the open case the gap stands where the skipped row does, so the former logger's last rows follow it. Those were seconds old. Rows that were minutes old gave `unknown`, which was not traced. The gauge exits with 1, and no test expects this failure. A gap after the input's last row should cure it, but was not tried.
+In that case the gap stood where the skipped row did, so the former logger's last rows followed it. Those were seconds old. Rows that were minutes old gave `unknown`, which was not traced.
 
 These changes of tests were only read.
 
