@@ -68,6 +68,8 @@ That would have been a third special case, so the test of age has gone: a row th
 
 A last reading found that two unread rows of the former logger, behind the skipped ones in a sorted export, gave `clear` until the next download. So a gap now also follows the rows that came with a skipped one. The reader's script then gave `unknown` in all three of its cases, on real nodes.
 
+**That cure is only partial.** It lasts for one message, and a file is read 4 KiB at a time. With 600 more rows of the former logger in the export, real nodes gave `clear` at 4 m again, and `unknown` at the next download. The doubt must last until its input ends, through a restart too. That is not built.
+
 ## The price
 
 - Another station's levels do get into the log, each between gaps, and can raise a false alert. A low one can too, as the base of a rise, which it must be for an honest rise among doubted rows to alert. Officers can reject them. A field that surely names a station, such as `site`, still keeps them out.
