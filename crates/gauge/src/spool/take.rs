@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use jiff::Timestamp;
 use tidewatch_client::Signing;
-use tidewatch_proof::Reading;
 
-use super::dated::{self, Known, Verdict};
+use super::dated::{Known, Verdict};
 use super::mirror::Mirror;
 use super::misdated::spread;
 use super::old_records::{FAR_BACK_MS, Suspect};
@@ -57,16 +56,6 @@ impl Spool {
                 result => return result,
             }
         }
-    }
-
-    /// Frees the pages of logged rows, and then those that remember them. A commit cannot use what it frees itself.
-    fn make_room(&mut self) -> io::Result<bool> {
-        let mut next = self.state.clone();
-        next.limit_spare_pages(0);
-        if next == self.committed && !dated::forget_earliest(&mut next, &self.mirror) {
-            return Ok(false);
-        }
-        self.commit(next, 0).map(|()| true)
     }
 
     pub(super) fn take_into(
@@ -206,18 +195,6 @@ impl Spool {
             _ => {}
         }
     }
-
-    /// The memory of logged rows grows into a quarter of the room at most.
-    fn limit_memory(&self, next: &mut State) -> io::Result<()> {
-        let pages = dated::remembered(next).count();
-        let has_grown = pages > dated::remembered(&self.committed).count();
-        if pages > self.remembered_pages_max || has_grown && pages as u64 > self.mirror.pages_possible()? / 4
-        {
-            let limit = self.remembered_pages_max.min(dated::remembered(&self.committed).count());
-            while dated::remembered(next).count() > limit && dated::forget_earliest(next, &self.mirror) {}
-        }
-        Ok(())
-    }
 }
 
 impl State {
@@ -229,38 +206,6 @@ impl State {
             self.push(Stored::GAP);
         }
         needs_gap
-    }
-
-    fn push_import(&mut self, row: Row) {
-        self.push(Stored(row));
-        self.make_import(self.hot.tail.len() - 1);
-    }
-
-    /// Makes imports of those of these rows that cannot be new, and tells whether there were any.
-    fn find_imports(&mut self, suspects: &[Suspect], deliveries: &[Delivery], now_ms: u64) -> bool {
-        let Some(last) = deliveries.iter().rev().find_map(Delivery::message) else { return false };
-        let old = &mut self.hot.old_records;
-        let mut places = old.choose(suspects, last.rows.to_come, now_ms);
-        let is_stream = !deliveries.iter().filter_map(Delivery::message).any(|it| it.rows.are_of_file);
-        let needs_gap = is_stream && old.choose_in_stream(suspects, now_ms, &mut places);
-        places.iter().for_each(|&place| self.make_import(place));
-        if needs_gap {
-            self.push_gap();
-        }
-        !places.is_empty()
-    }
-
-    /// Its word takes the place of one value, so a full row becomes two.
-    fn make_import(&mut self, place: usize) {
-        let Row { sample, is_dated, .. } = &mut self.hot.tail[place].0;
-        let rest =
-            sample.measurements.split_off(sample.measurements.len().min(Reading::MEASUREMENTS_MAX - 1));
-        sample.measurements.push(Reading::IMPORT);
-        if !rest.is_empty() {
-            let sample = Sample { measurements: [rest, vec![Reading::IMPORT]].concat(), ..*sample };
-            let row = Row::new(sample, *is_dated);
-            self.push(Stored(row));
-        }
     }
 
     /// It tells whether that took a new one.
