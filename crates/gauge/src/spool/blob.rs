@@ -9,7 +9,7 @@ use super::page::{Link, PAGE_BYTES};
 use crate::encode;
 
 /// What follows a value that fills its last page, as zeros follow any other.
-pub(super) const PADDING: [u8; 64] = [0; 64];
+pub(super) const PADDING: [u8; 256] = [0; 256];
 
 /// A page that holds the value, or at a depth above 0 the links to the pages of the level below.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

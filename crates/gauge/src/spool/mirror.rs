@@ -19,7 +19,7 @@ use crate::digest;
 /// What a head holds behind its checksum, version and generation.
 pub(super) const ROOT_BYTES: usize = PAGE_BYTES - 17;
 /// A head of an earlier version lacks the state's last fields, and reads as if they were empty.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const HEADS: u32 = 2;
 /// The files grow by at least this much, since each growth costs the file system a write of its own.
 const STEP_PAGES: u32 = 8;

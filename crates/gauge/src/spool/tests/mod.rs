@@ -188,7 +188,7 @@ fn faults_in_the_pages_of_waiting_rows_do_not_add_up() {
 
 /// A change to this hash is a change of format, which needs a new version and a way to read this one.
 #[test]
-fn the_bytes_of_format_3_stay_as_they_are() {
+fn the_bytes_of_format_4_stay_as_they_are() {
     let disk = MemoryDisk::new();
     let mut spool = open(&disk);
     spool.state.hot.id = 7;
@@ -205,5 +205,5 @@ fn the_bytes_of_format_3_stay_as_they_are() {
         }
         spool.take_into(next, &[Delivery::Message(message)], SLACK_PAGES).unwrap();
     }
-    assert_eq!(FILES.map(|name| digest(&[&read(&disk, name)])), [10_953_040_957_945_540_844; 2]);
+    assert_eq!(FILES.map(|name| digest(&[&read(&disk, name)])), [13_239_331_943_340_994_846; 2]);
 }
