@@ -11,7 +11,7 @@ use hyper::header::{CONTENT_LENGTH, HOST, HeaderValue, IF_NONE_MATCH};
 use hyper::{Method, Response, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use md5::{Digest, Md5};
-use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::aws::{AmazonS3Builder, AwsAuthorizer, AwsCredential};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody,
     HttpService,
@@ -37,6 +37,14 @@ pub(crate) struct Transport {
     refuses_conditions: Arc<AtomicBool>,
 }
 
+/// Carries the library's requests. It signs each anew, since it adds headers that Amazon takes only if they are signed.
+#[derive(Debug, Clone)]
+struct Signer {
+    transport: Transport,
+    keys: Arc<AwsCredential>,
+    region: String,
+}
+
 impl Transport {
     /// Whether the server has said that it does not implement `If-None-Match`.
     pub(crate) fn refuses_conditions(&self) -> bool {
@@ -57,73 +65,89 @@ pub(crate) fn open(
     let needed = |name| {
         setting(name).ok_or_else(|| Error::Place(format!("an archive in S3 needs the variable {name}")))
     };
-    let keys = AwsCredential {
-        key_id: needed("AWS_ACCESS_KEY_ID")?,
-        secret_key: needed("AWS_SECRET_ACCESS_KEY")?,
-        token: setting("AWS_SESSION_TOKEN"),
+    let keys = || {
+        Ok::<_, Error>(AwsCredential {
+            key_id: needed("AWS_ACCESS_KEY_ID")?,
+            secret_key: needed("AWS_SECRET_ACCESS_KEY")?,
+            token: setting("AWS_SESSION_TOKEN"),
+        })
     };
+    let (url, region) = (setting("AWS_ENDPOINT_URL"), setting("AWS_REGION"));
+    let region = region.or(url.as_ref().map(|_| "us-east-1".into())).ok_or_else(|| {
+        Error::Place(
+            "an archive in S3 needs the variable AWS_ENDPOINT_URL, or AWS_REGION for Amazon's".into(),
+        )
+    })?;
     let mut builder = AmazonS3Builder::new()
-        .with_credentials(Arc::new(StaticCredentialProvider::new(keys)))
-        .with_http_connector(transport)
+        .with_credentials(Arc::new(StaticCredentialProvider::new(keys()?)))
+        .with_region(&region)
+        .with_http_connector(Signer { transport, keys: keys()?.into(), region })
         .with_bucket_name(bucket)
         // Several services have no `DeleteObjects`.
         .with_disable_bulk_delete(true)
         .with_retry(RetryConfig { max_retries: RETRIES_MAX, ..RetryConfig::default() });
-    builder = match (setting("AWS_ENDPOINT_URL"), setting("AWS_REGION")) {
-        (None, None) => {
+    if let Some(url) = url {
+        let endpoint = url.parse::<Uri>().ok().filter(|it| matches!(it.scheme_str(), Some("http" | "https")));
+        if endpoint.and_then(|it| it.into_parts().authority).is_none_or(|it| it.as_str().contains('@')) {
             return Err(Error::Place(
-                "an archive in S3 needs the variable AWS_ENDPOINT_URL, or AWS_REGION for Amazon's".into(),
+                "write AWS_ENDPOINT_URL as http[s]://host[:port], with no login".into(),
             ));
         }
-        (None, Some(region)) => builder.with_region(region),
-        (Some(url), region) => {
-            let is_url = url.parse().is_ok_and(|url: Uri| matches!(url.scheme_str(), Some("http" | "https")));
-            if !is_url {
-                return Err(Error::Place("AWS_ENDPOINT_URL must begin with http:// or https://".into()));
-            }
-            builder.with_endpoint(url).with_region(region.unwrap_or("us-east-1".into()))
-        }
-    };
+        builder = builder.with_endpoint(url);
+    }
     let bucket = builder.build().map_err(|error| Error::Place(error.to_string()))?;
     Ok(Arc::new(PrefixStore::new(bucket, prefix)))
 }
 
-impl HttpConnector for Transport {
+impl HttpConnector for Signer {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
         Ok(HttpClient::new(self.clone()))
     }
 }
 
 #[async_trait::async_trait]
-impl HttpService for Transport {
+impl HttpService for Signer {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_conditional = request.headers().contains_key(IF_NONE_MATCH);
-        let answer = match tokio::time::timeout(REQUEST_TIME_MAX, exchange(request)).await {
+        let answer = match tokio::time::timeout(REQUEST_TIME_MAX, self.exchange(request)).await {
             Ok(answer) => answer.map_err(|error| HttpError::new_boxed(HttpErrorKind::Request, error))?,
             Err(elapsed) => return Err(HttpError::new(HttpErrorKind::Timeout, elapsed)),
         };
-        self.refuses_conditions
+        self.transport
+            .refuses_conditions
             .fetch_or(is_conditional && answer.status() == StatusCode::NOT_IMPLEMENTED, Relaxed);
         Ok(answer)
     }
 }
 
+impl Signer {
+    async fn exchange(&self, mut request: HttpRequest) -> Result<HttpResponse, Failure> {
+        let body = request.body().clone().collect().await?.to_bytes();
+        if request.method() == Method::PUT {
+            // Object Lock takes no write without a checksum. Some services refuse the newer kinds, which the library would send.
+            request
+                .headers_mut()
+                .insert("content-md5", BASE64_STANDARD.encode(Md5::digest(&body)).try_into()?);
+            request.headers_mut().insert(CONTENT_LENGTH, body.len().into());
+        }
+        *request.body_mut() = body.into();
+        AwsAuthorizer::new(&self.keys, "s3", &self.region).try_authorize(&mut request, None)?;
+        send(request).await
+    }
+}
+
 /// Each request has a connection of its own. They are few and large, and one that is given up leaves nothing behind.
-async fn exchange(mut request: HttpRequest) -> Result<HttpResponse, Failure> {
+async fn send(mut request: HttpRequest) -> Result<HttpResponse, Failure> {
     let uri = request.uri().clone();
     let (authority, is_tls) =
         (uri.authority().ok_or("the URL has no host")?, uri.scheme_str() == Some("https"));
     let port = authority.port_u16().unwrap_or(if is_tls { 443 } else { 80 });
     let target =
         Target { host: authority.host().into(), port, likely_ip: None, is_tls, patience: CONNECT_TIME_MAX };
-    let length = request.body().content_length();
-    request.headers_mut().entry(HOST).or_insert(HeaderValue::try_from(authority.as_str())?);
-    if request.method() == Method::PUT {
-        // Object Lock takes no write without a checksum. Some services refuse the newer kinds, which the library would send.
-        let digest = Md5::digest(request.body().clone().collect().await?.to_bytes());
-        request.headers_mut().insert("content-md5", BASE64_STANDARD.encode(digest).try_into()?);
-        request.headers_mut().insert(CONTENT_LENGTH, length.into());
-    }
+    // The signature has the host without its scheme's own port.
+    let is_usual = port == if is_tls { 443 } else { 80 };
+    let host = if is_usual { authority.host() } else { authority.as_str() };
+    request.headers_mut().insert(HOST, HeaderValue::try_from(host.to_ascii_lowercase())?);
     let is_listing = uri.query().is_some_and(|query| query.contains("list-type="));
     *request.uri_mut() = uri.path_and_query().map_or("/", |path| path.as_str()).parse()?;
 

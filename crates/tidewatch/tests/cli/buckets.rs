@@ -32,6 +32,8 @@ impl Bucket {
                 // As under Object Lock, and as at a service with no conditional writes.
                 if !headers.contains_key("content-md5") {
                     return Err(StatusCode::BAD_REQUEST);
+                } else if !is_signed_as_amazon_demands(&headers) {
+                    return Err(StatusCode::FORBIDDEN);
                 } else if headers.contains_key("if-none-match") {
                     return Err(StatusCode::NOT_IMPLEMENTED);
                 }
@@ -80,6 +82,17 @@ impl Bucket {
     fn keys_with(&self, part: &str) -> Vec<String> {
         self.objects.lock().expect("no panic").keys().filter(|key| key.contains(part)).cloned().collect()
     }
+}
+
+/// Whether the signature covers each header that it must, and the body.
+fn is_signed_as_amazon_demands(headers: &HeaderMap) -> bool {
+    let text = |name| headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    let signed = text("authorization").split(", ").find_map(|it| it.strip_prefix("SignedHeaders="));
+    let must_be =
+        |name: &&str| ["host", "content-md5", "content-type", "x-amz-"].iter().any(|it| name.starts_with(it));
+    let mut names = headers.keys().map(|it| it.as_str()).filter(must_be);
+    names.all(|name| signed.unwrap_or_default().split(';').any(|it| it == name))
+        && text("x-amz-content-sha256").len() == 64
 }
 
 async fn list(State(all): State<Objects>, Query(query): Query<HashMap<String, String>>) -> String {
