@@ -174,7 +174,10 @@ impl Endpoint {
                 Answer::Error(ResponseType::ServiceUnavailable, String::new())
             }
             Ok(submission) if submission.resource.has_receipt() && !sender.is_proved => Answer::Challenge {
-                logged: self.logged_short_of(&submission.entries[0]).filter(|_| self.is_serving),
+                // No signature has been checked yet.
+                logged: self
+                    .logged_short_of(&submission.entries[0])
+                    .filter(|_| self.is_serving && !self.is_private),
             },
             Ok(submission) => match self.find_room(now, sender, &submission) {
                 Ok((sender, place)) => return Ok(self.open(sender, request, submission, place)),
@@ -210,6 +213,11 @@ impl Endpoint {
         // Only the gauge can have a true entry that has lost its number to another.
         let is_taken = matches!(&verdict, Verdict::Logged(it) if it.entry.payload_bytes() != submission.last().payload_bytes());
         let resource = submission.distrusted.filter(|_| is_taken).unwrap_or(submission.resource);
+        // A gauge that was taken for a stranger is offered the key for a tag, with which it can ask again. A forger must not
+        // learn from that whether the log has passed its number.
+        let needs_tag = submission.distrusted.is_some()
+            && !is_taken
+            && !matches!(verdict, Verdict::Refused(_) | Verdict::Doubted);
         let state = |proof: &StateProof| {
             Answer::Payload(ResponseType::Changed, query::state_or_mark(proof, submission.known_index))
         };
@@ -235,8 +243,6 @@ impl Endpoint {
             (Verdict::Doubted, _) => Answer::refused(Reason::NotReady),
             (Verdict::Withheld, _) => Answer::private(),
         };
-        // A gauge that was taken for a stranger is offered the key for a tag, with which it can ask again.
-        let needs_tag = submission.distrusted.is_some() && !is_taken;
         self.admission.crowded_at = needs_tag.then_some(now).or(self.admission.crowded_at);
         self.write(
             now,

@@ -4,6 +4,7 @@ use coap_lite::ResponseType;
 use tempfile::NamedTempFile;
 use tidewatch_firmware::{SoftwareKeys, tag_for};
 use tidewatch_node::Config;
+use tidewatch_proof::Entry;
 
 use crate::coap::{ECHO, Gauge, TAG_KEY, code};
 use crate::rig::Rig;
@@ -56,4 +57,20 @@ fn a_gauge_that_is_taken_for_a_stranger_gets_its_state_by_its_tag() {
     let keys = SoftwareKeys::new(valley, &rig.valley.sensors[0].seed());
     gauge.echo = tag_for(&keys, 0, key.try_into().unwrap(), echo.try_into().unwrap()).map(Vec::from);
     assert_eq!(gauge.response("s", &run[..1]).payload[..2], [5, 2]);
+}
+
+#[test]
+fn a_forger_gets_one_answer_whatever_the_gauges_last_number() {
+    let (rig, _tokens) = private_rig();
+    assert_eq!(rig.submit(&[1, 2, 3].map(|number| rig.reading(0, number, 5)), 30_000).0, 200);
+    for (path, connect) in
+        ["r", "s", "l", "e"].into_iter().flat_map(|it| [(it, Gauge::new as fn(_) -> _), (it, Gauge::proved)])
+    {
+        let answers = [1, 3, 4, 9, 1 << 30].map(|number| {
+            let forged = Entry::new(&rig.reading(0, number, 5).payloads().next().unwrap(), [0; 64]).unwrap();
+            let answer = connect(&rig).response(path, &[forged]);
+            (code(&answer), answer.get_first_option(TAG_KEY).is_some(), answer.payload)
+        });
+        assert!(answers.iter().all(|it| *it == answers[0]), "/{path}: {answers:?}");
+    }
 }
