@@ -2,13 +2,15 @@
 //!
 //! Sooner or later a key file is given in place of a roster, or a key in place of its file's name, and the
 //! error ends up in a shared log. So errors say where an input is wrong, and quote it only through this module.
-//! There are two kinds of secret: a device's seed, which is 64 hex digits, and the password in a URL.
+//! Secrets are known by their form: a device's seed is 64 hex digits, a token is a long word, and a URL may have a login.
 
 use serde::de::DeserializeOwned;
 
 const SEED_DIGITS: usize = 64;
 /// Enough for any number or time, and far short of a seed.
 const QUOTED_BYTES_MAX: usize = 36;
+/// More than the 16 digits of a device's EUI, which messages must name.
+const TOKEN_BYTES_MIN: usize = 20;
 const MASK: &str = "***";
 
 /// Parses TOML. Unlike the parser's own error, this one does not show the line that is at fault.
@@ -33,7 +35,7 @@ pub fn expect_json_object(text: &str) -> Result<&str, &'static str> {
 
 /// A value in backticks, or only its length if it could be a secret or a part of one.
 pub fn quoted(value: &str) -> String {
-    if value.len() > QUOTED_BYTES_MAX || value.contains('@') || value.contains("://") {
+    if value.len() > QUOTED_BYTES_MAX || value.contains('@') || value.contains("://") || holds_token(value) {
         return format!("a text of {} bytes", value.len());
     }
     format!("`{value}`")
@@ -45,8 +47,13 @@ pub fn without_secrets_of(input: &str, message: &str) -> String {
     for password in input.lines().filter_map(password) {
         message = message.replace(&format!(":{password}@"), &format!(":{MASK}@"));
     }
-    for seed in seeds(input) {
-        message = message.replace(seed, MASK);
+    for login in input.lines().filter_map(bare_login) {
+        message = message.replace(&format!("//{login}@"), &format!("//{MASK}@"));
+    }
+    // Longer words are hashes and public keys.
+    let tokens = input.lines().map(str::trim).filter(|line| line.len() < SEED_DIGITS && is_token(line));
+    for secret in seeds(input).chain(tokens) {
+        message = message.replace(secret, MASK);
     }
     message
 }
@@ -54,6 +61,21 @@ pub fn without_secrets_of(input: &str, message: &str) -> String {
 /// Whether the text holds something that may be a seed.
 pub(crate) fn holds_seed(text: &str) -> bool {
     seeds(text).next().is_some()
+}
+
+fn holds_token(text: &str) -> bool {
+    text.split(|c: char| !c.is_ascii_alphanumeric()).any(is_token)
+}
+
+/// Whether it is one long word of mixed letters and digits, as a random token is. Names and times have punctuation.
+fn is_token(word: &str) -> bool {
+    let is_mixed = word.contains(char::is_numeric) && word.contains(char::is_alphabetic);
+    word.len() >= TOKEN_BYTES_MIN && is_mixed && word.chars().all(|c| c.is_ascii_alphanumeric())
+}
+
+/// The token of `scheme://token@host`.
+fn bare_login(line: &str) -> Option<&str> {
+    Some(line.split_once("://")?.1.rsplit_once('@')?.0).filter(|login| !login.contains(':'))
 }
 
 fn seeds(text: &str) -> impl Iterator<Item = &str> {

@@ -12,6 +12,7 @@ use crate::harness::Site;
 /// It starts with decimal digits, which a JSON parser takes for a number and quotes.
 const SEED: &str = "8153629407a3c5e1f2b4d6978a0b1c2d3e4f5a6b7c8d9eafb1c3d5e7f9a2b4c6";
 const PASSWORD: &str = "Xq7wZk2vRp9m";
+const TOKEN: &str = "c91f7be04d62a853f0e7196bd4c2a37e";
 /// So many characters of a secret in a row count as a leak.
 const LEAK_CHARS: usize = 6;
 
@@ -52,10 +53,11 @@ const READERS: &[&str] = &[
     "sim --add @",
 ];
 
-fn secret_files() -> [String; 6] {
+fn secret_files() -> [String; 7] {
     let url = format!("mqtt://gate:{PASSWORD}@127.0.0.1:1");
     [
         format!("{SEED}\n"),
+        format!("{TOKEN}\n"),
         format!("TIDEWATCH_MQTT={url}\n"),
         format!("TIDEWATCH_MQTT=\"{url}\"\n"),
         format!("{url}\n"),
@@ -74,7 +76,7 @@ fn leak(site: &Site, words: &str, environment: &[(&str, &str)]) -> Option<String
     let quotes = |secret: &str| {
         (LEAK_CHARS..=secret.len()).any(|end| text.contains(&secret[end - LEAK_CHARS..end].to_lowercase()))
     };
-    (quotes(SEED) || quotes(PASSWORD)).then(|| format!("{words}: {text}"))
+    (quotes(SEED) || quotes(PASSWORD) || quotes(TOKEN)).then(|| format!("{words}: {text}"))
 }
 
 fn write_secret(site: &Site, text: &str) {
@@ -127,7 +129,9 @@ fn a_secret_in_place_of_an_argument_is_not_repeated() {
     let site = Site::laid_out();
     site.write("pasted.toml", &format!("secret = '{SEED}'"));
     let mut leaks = Vec::from_iter(leak(&site, "node --config pasted.toml", &[]));
-    for secret in [SEED.to_owned(), format!("mqtt://gate:{PASSWORD}@broker")] {
+    for secret in
+        [SEED.to_owned(), format!("mqtt://gate:{PASSWORD}@broker"), format!("https://{TOKEN}@127.0.0.1:1")]
+    {
         for words in [
             "submit --key @ level=1",
             "submit --key=@ level=1",
@@ -161,6 +165,10 @@ fn the_password_in_an_unusable_address_is_not_repeated() {
         leaks.extend(leak(&site, "follow", &[("TIDEWATCH_MQTT", &broker)]));
         leaks.extend(leak(&site, gauge, &[("TIDEWATCH_GAUGE_MQTT", &broker)]));
     }
+    let endpoint = format!("http://gate:{PASSWORD}@127.0.0.1:1");
+    let bucket =
+        [("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "none"), ("AWS_ENDPOINT_URL", &endpoint)];
+    leaks.extend(leak(&site, "archive show s3://valley/north", &bucket));
     let login = format!("http://gate:{PASSWORD}@");
     site.write("login.toml", &site.read("roster.toml").replace("http://", &login));
     leaks.extend(leak(&site, "status --roster login.toml", &[]));
