@@ -28,7 +28,9 @@ pub(crate) fn declared(bytes: &[u8]) -> bool {
     let text = String::from_utf8_lossy(parts.next().unwrap_or_default());
     let as_changes = text.parse::<Changes>().map(|changes| changes.apply_to(""));
     let Ok(declaration) = text.parse::<Declaration>() else { return false };
-    assert!(matches!(as_changes, Ok(Ok(_))), "it is refused on the command line: {as_changes:?}");
+    // A file may have an integer that is too large for TOML's own values.
+    let is_toml = text.parse::<toml::Table>().is_ok();
+    assert!(!is_toml || matches!(as_changes, Ok(Ok(_))), "it is refused on the command line: {as_changes:?}");
     let (mut decoder, mut rest) = (Decoder::new(declaration.clone(), &[]), parts.next().unwrap_or_default());
     let mut is_taken = true;
     while let Frame::Record(length) = decoder.frame(rest, true) {

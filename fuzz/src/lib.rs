@@ -13,6 +13,7 @@ mod node;
 mod pairing;
 mod radio;
 mod store;
+mod typed;
 mod updates;
 mod wire;
 
@@ -32,7 +33,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 28] = [
+pub const TARGETS: [Target; 30] = [
     Target { name: "node", run: node::run, seeds: node::seeds },
     Target { name: "sleeper", run: epochs::sleeper, seeds: epochs::sleeper_seeds },
     Target { name: "change", run: epochs::change, seeds: epochs::change_seeds },
@@ -53,6 +54,8 @@ pub const TARGETS: [Target; 28] = [
     Target { name: "store", run: store::run, seeds: store::seeds },
     Target { name: "roster", run: files::roster, seeds: files::roster_seeds },
     Target { name: "settings", run: files::settings, seeds: files::settings_seeds },
+    Target { name: "words", run: typed::words, seeds: typed::words_seeds },
+    Target { name: "list", run: typed::list, seeds: typed::list_seeds },
     Target { name: "values", run: gauge::values, seeds: gauge::values_seeds },
     Target { name: "declared", run: gauge::declared, seeds: gauge::declared_seeds },
     Target { name: "broker", run: gauge::broker, seeds: gauge::broker_seeds },

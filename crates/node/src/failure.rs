@@ -56,6 +56,10 @@ impl Failure {
         Self::unavailable("the node's disk is too slow for this request: ask another node")
     }
 
+    pub(crate) fn bug() -> Self {
+        Self::passing(StatusCode::INTERNAL_SERVER_ERROR, "a bug has ended this request: see the node's log")
+    }
+
     pub(crate) fn busy() -> Self {
         Self::unavailable("the node is too busy for this request")
     }

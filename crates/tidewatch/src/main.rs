@@ -26,6 +26,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    tidewatch_node::abort_on_panic();
     match Cli::try_parse().map(|cli| cli.command.run()) {
         Ok(Ok(())) => ExitCode::SUCCESS,
         Ok(Err(error)) => {
@@ -58,7 +59,9 @@ fn explain_usage(mut usage: clap::Error) -> ExitCode {
 
 /// Errors repeat arguments, and a key or a broker's address may have been given in place of any of them.
 fn without_secrets(message: String) -> String {
-    let settings = env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("TIDEWATCH_"));
+    let settings = env::vars_os().filter(|(name, _)| {
+        ["TIDEWATCH_", "AWS_"].iter().any(|ours| name.to_string_lossy().starts_with(ours))
+    });
     let inputs = env::args_os().chain(settings.map(|(_, value)| value));
     inputs.fold(message, |message, input| redact::without_secrets_of(&input.to_string_lossy(), &message))
 }

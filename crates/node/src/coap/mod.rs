@@ -34,6 +34,7 @@ use tokio::time::timeout;
 use self::answer::REQUEST_BYTES_MAX;
 use self::endpoint::WAIT;
 pub use self::endpoint::{Endpoint, Job, Verdict};
+use crate::panics::contained_future;
 use crate::service::Api;
 use crate::service::client::{Client, DiskShare, address_of};
 use crate::service::enrolment::rests_on_roster;
@@ -50,6 +51,13 @@ const PROMPT_REFUSAL_TIME_MAX: Duration = Duration::from_millis(300);
 
 /// Serves gauges for ever.
 pub(crate) async fn serve(api: Arc<Api>, socket: UdpSocket) {
+    // A panic costs the open requests, which gauges repeat.
+    while contained_future(serve_anew(api.clone(), &socket)).await.is_none() {
+        yield_now().await;
+    }
+}
+
+async fn serve_anew(api: Arc<Api>, socket: &UdpSocket) {
     let (mut endpoint, started) = (Endpoint::new(api.log.clone(), rand::random()), Instant::now());
     endpoint.take_tags(Tagger::new(api.roster(), rand::random()));
     endpoint.is_private = api.is_private();
@@ -78,7 +86,7 @@ pub(crate) async fn serve(api: Arc<Api>, socket: UdpSocket) {
                 match endpoint.admit(started.elapsed(), peer, &buffer[..length]) {
                     Err(answer) => (peer, answer),
                     Ok(mut job) => {
-                        work.push(async { (judge(&api, &socket, &refusals, &mut job).await, job) });
+                        work.push(async { (judge(&api, socket, &refusals, &mut job).await, job) });
                         // HTTP shares this thread, and gets a turn for each request whose signatures are checked.
                         yield_now().await;
                         continue;

@@ -21,10 +21,13 @@ use super::seeker::Seeker;
 use super::{gauges, metrics, overview, shift};
 use crate::archives::Archives;
 use crate::bridge::Bridge;
+use crate::panics::contained;
 use crate::{Clock, Node, heap};
 
 /// Further requests are refused as busy.
 const WAITING_MAX: usize = 1024;
+/// The same input may cause another.
+const AFTER_A_PANIC: Duration = Duration::from_secs(5);
 /// The least time from one survey to the next.
 const SURVEY_EVERY: Duration = Duration::from_millis(100);
 /// Between requests it follows the log this often, while its new entries are still in memory.
@@ -106,7 +109,14 @@ impl Surveyor {
 
     fn start(&self, runtime: Handle) -> SyncSender<Request> {
         let ((requests, queue), sources) = (mpsc::sync_channel(WAITING_MAX), self.sources.clone());
-        let work = move || heap::beside_the_limit(|| Shift::new(sources, runtime).work(&queue));
+        let shift =
+            move || heap::beside_the_limit(|| Shift::new(sources.clone(), runtime.clone()).work(&queue));
+        // The rules are officers' input. After a panic the waiting requests fail, and all is worked out anew.
+        let work = move || {
+            while contained(&shift).is_none() {
+                thread::sleep(AFTER_A_PANIC);
+            }
+        };
         // If there can be no thread, the queue is closed and requests are refused.
         let _ = thread::Builder::new().name("river".into()).spawn(work);
         requests

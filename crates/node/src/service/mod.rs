@@ -29,6 +29,7 @@ use crate::bridge::Bridge;
 use crate::door::Refusals;
 use crate::failure::Failure;
 use crate::keys::SharedKeys;
+use crate::panics::contained;
 use crate::river::surveyor::Surveyor;
 use crate::{Clock, Limits, Node, Release};
 use std::collections::HashMap;
@@ -207,7 +208,8 @@ impl Api {
         tokio::task::spawn_blocking(move || {
             drop(place);
             if let Some(read) = queued.upgrade().and_then(|read| read.lock().ok()?.take()) {
-                let result = client.memory.charge(|| read(&api));
+                let result = client.memory.charge(|| contained(|| read(&api)));
+                let result = result.unwrap_or_else(|| Err(Failure::bug()));
                 // It fails if the client has left meanwhile.
                 let _ = reply.send((result, permit));
             }

@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::client::Client;
 use crate::archives::{Archives, BORROWERS_MAX};
+use crate::panics::contained;
 
 /// The most entries that one scan looks for, which bounds its time and the memory of its answers.
 const SCAN_ENTRIES_MAX: usize = 8192;
@@ -122,7 +123,10 @@ impl Scanner {
     ) -> io::Result<impl Future<Output = ()>> {
         let (scans, queue) = mpsc::channel::<Scan>();
         let reader = log.clone();
-        let scan = move |(wanted, reply): Scan| drop(reply.send(reader.scan(&wanted)));
+        let scan = move |(wanted, reply): Scan| {
+            let failures = || (0..wanted.len()).map(|at| (at, Err(ReadError::Damaged))).collect();
+            drop(reply.send(contained(|| reader.scan(&wanted)).unwrap_or_else(failures)));
+        };
         thread::Builder::new().name("scanner".into()).spawn(|| queue.into_iter().for_each(scan))?;
         Ok(async move {
             let borrowers = (0..BORROWERS_MAX).map(|_| self.clone().borrow(archives.clone(), scans.clone()));

@@ -112,3 +112,14 @@ pub(crate) fn requests(count: u32, flags: u8, headers: &[u8], after: &[u8]) -> V
 pub(crate) fn frame(kind: u8, flags: u8, stream: u32, body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), body].concat()
 }
+
+#[test]
+fn a_length_of_time_that_overflows_is_refused_and_stops_no_node() {
+    let site = Site::start();
+    site.submit(0, "level=1");
+    for place in ["step=@", "step=1h&since=@", "step=1h&until=@"] {
+        let query = place.replace('@', "18446744073709551614s+1s+1000ms");
+        let answer = ureq::get(format!("http://{}/v1/series?gauges=0&{query}", site.address(0))).call();
+        assert!(matches!(answer, Err(ureq::Error::StatusCode(400))), "{query}: {answer:?}");
+    }
+}

@@ -70,3 +70,11 @@ fn endless_requests_at_a_gauges_address_hold_it_up_only_for_their_openings() {
     rig.connect(1, OPENING_TURNS);
     assert_eq!(rig.give_turns(101 * OPENING_TURNS), 1);
 }
+
+#[test]
+fn a_panic_ends_its_own_connection_and_no_other() {
+    let mut rig = Rig::new();
+    rig.connect(1, 3);
+    rig.server.seat(IpAddr::from([0, 0, 0, 2]), || async { panic!("in a handler") });
+    assert_eq!((rig.give_turns(10), rig.server.connections.len()), (1, 0));
+}
