@@ -31,6 +31,8 @@ const ALERT: u16 = 2;
 const HEARTBEATS: RangeInclusive<u16> = 10..=32_767;
 /// One more takes the place of the connection that has been quiet for longest. A PLC that restarts closes none.
 const CONNECTIONS_MAX: usize = 64;
+/// For so long after an answer, a connection ranks above one that has just come and has had none.
+const LIVELY_MS: u64 = 5_000;
 
 // These are the specification's.
 const PDU_BYTES_MAX: usize = 253;
@@ -87,7 +89,7 @@ impl Server {
 
     async fn accept(&self) -> ! {
         let (mut tasks, started) = (JoinSet::new(), Instant::now());
-        // Each with when it last had an answer. One that never had any goes first.
+        // Each with its rank, which is when it came, or a little after its last answer.
         let mut open: Vec<(AbortHandle, Arc<AtomicU64>)> = Vec::new();
         loop {
             let Ok((stream, _)) = self.listener.accept().await else {
@@ -101,9 +103,9 @@ impl Server {
             {
                 open.remove(quietest).0.abort();
             }
-            let answered = Arc::new(AtomicU64::new(0));
+            let answered = Arc::new(AtomicU64::new(started.elapsed().as_millis() as u64));
             let theirs = answered.clone();
-            let note = move || theirs.store(1 + started.elapsed().as_millis() as u64, Relaxed);
+            let note = move || theirs.store(LIVELY_MS + started.elapsed().as_millis() as u64, Relaxed);
             open.push((tasks.spawn(converse(stream, self.table.subscribe(), note)), answered));
         }
     }

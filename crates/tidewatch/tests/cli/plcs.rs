@@ -144,3 +144,18 @@ fn a_plc_keeps_its_connection_among_idle_ones_and_bad_frames() {
     assert_eq!(bad.read(&mut exception).unwrap(), 0);
     eventually(|| "clear".into(), || (ask() == CLEAR).then_some(()));
 }
+
+#[test]
+fn dead_connections_make_room_before_plcs_that_have_just_connected() {
+    let (_site, plc, _follower) = at_low_water();
+    let ask = |mut stream: TcpStream| {
+        stream.write_all(&REQUEST).unwrap();
+        answer(&mut stream);
+        stream
+    };
+    let _dead = Vec::from_iter((0..70).map(|_| ask(plc.connect())));
+    sleep(LIFE);
+    // The last is asked first, so the server has taken all before the first is.
+    let live = Vec::from_iter((0..8).map(|_| plc.connect()));
+    live.into_iter().rev().map(ask).for_each(drop);
+}
