@@ -118,7 +118,7 @@ impl Following {
         self.post_provisional();
         if self.takes_logged_rules {
             let rules = rules_in(&self.desk.book.borrow(), roster, &self.outputs.notify);
-            let unpublished = self.outputs.unpublished.drafts();
+            let unpublished = self.unpublished();
             let waiting =
                 self.bookmark.outbox.drafts().chain(self.bookmark.unfiled.drafts()).chain(&unpublished);
             self.outputs

@@ -2,7 +2,7 @@
 //!
 //! A stolen key can cross a threshold thousands of times a second. So each subject has an allowance of documents,
 //! and beyond it the newest change takes the place of the one that waits. An all-clear stays if its alert is out.
-//! The calmest subject goes first. None of this touches the state that gates act on.
+//! Rules take turns, and in each the calmest subject goes first. None of this touches the state that gates act on.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -20,6 +20,9 @@ pub(super) const ALLOWANCE: usize = 256;
 pub(super) struct Outbox {
     /// By a rule's name, and the gauge unless the rule is one of agreement.
     pub(super) subjects: BTreeMap<(String, Option<SensorId>), Subject>,
+    /// The rule that had the last turn.
+    #[borsh(skip)]
+    last_rule: String,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -92,18 +95,18 @@ impl Outbox {
     }
 
     /// A document that may be sent now. It stays in the outbox until it is [`sent`](Self::sent).
-    /// Of a rule that is gone only an all-clear may, since nothing would end its alert.
+    /// One of a rule that is gone may if its wording is known, since a follower that kept up has sent it.
     pub(super) fn start(&mut self, rules: &[Rule], wordings: &Wordings) -> Option<Delivery> {
         let is_ready = |it: &Subject| {
             !it.is_sending && !it.waiting.is_empty() && it.spent < ALLOWANCE + usize::from(it.may_borrow)
         };
         let has_rule = |name: &str| rules.iter().any(|rule| rule.name == name);
-        let is_owed = |draft: &Draft| !draft.clears.is_empty() && wordings.of(draft).is_some();
-        let ready = self
-            .subjects
-            .iter_mut()
-            .filter(|((name, _), it)| is_ready(it) && (has_rule(name) || is_owed(&it.waiting[0].0)));
-        let subject = ready.map(|(_, it)| it).min_by_key(|subject| subject.spent + subject.waiting.len())?;
+        let ready = self.subjects.iter_mut().filter(|((name, _), it)| {
+            is_ready(it) && (has_rule(name) || wordings.of(&it.waiting[0].0).is_some())
+        });
+        let ((name, _), subject) = ready
+            .min_by_key(|((name, _), it)| (*name <= self.last_rule, name, it.spent + it.waiting.len()))?;
+        self.last_rule.clone_from(name);
         subject.is_sending = true;
         let (draft, left_out) = subject.waiting[0].clone();
         let replaces = subject.sent.front().copied().filter(|_| subject.sent.len() == ALLOWANCE);
@@ -116,6 +119,12 @@ impl Outbox {
         subject.waiting.pop_front();
         subject.sent.push_back(draft.at.place_bits());
         subject.sent.drain(..subject.sent.len().saturating_sub(ALLOWANCE));
+    }
+
+    /// The same for a document that another outbox has rationed already.
+    pub(super) fn passed_on(&mut self, draft: &Draft) {
+        self.sent(draft);
+        self.subjects.entry((draft.rule.clone(), draft.gauge)).or_default().spent = 0;
     }
 
     /// Allows each subject one more document.
@@ -162,6 +171,30 @@ mod tests {
             (last.draft.at.index, last.left_out, last.replaces.map(|it| it.index)),
             (999, 743, Some(0))
         );
+    }
+
+    #[test]
+    fn one_rules_alert_waits_for_one_document_of_a_rule_that_has_thousands() {
+        let (mut outbox, mut rules) = (Outbox::default(), rules());
+        rules.push(toml::from_str("name = 's'\nkind = 'level'\nabove = 1").unwrap());
+        (0..4_000).for_each(|gauge| _ = outbox.push(draft(gauge, 1)));
+        outbox.push(Draft { rule: "s".into(), ..draft(0, 2) });
+        assert_eq!(
+            [(); 3].map(|()| outbox.start(&rules, &Wordings::default()).unwrap().draft.rule),
+            ["r", "s", "r"]
+        );
+    }
+
+    #[test]
+    fn an_alert_whose_rule_has_gone_is_sent_in_its_own_words() {
+        let (mut outbox, roster) =
+            (Outbox::default(), tidewatch_proof::Valley::new([1; 32], 4, 4).unwrap().roster);
+        let file = "sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'level'\nabove = 1";
+        let before =
+            Wordings::open(Some(tidewatch_rules::Rules::from_toml(file, &roster).unwrap()), None, &roster);
+        outbox.push(draft(0, 1));
+        assert!(outbox.start(&[], &Wordings::default()).is_none());
+        assert!(outbox.start(&[], &before.succeeded_by(None, outbox.drafts())).is_some());
     }
 
     #[test]

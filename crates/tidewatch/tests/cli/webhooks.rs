@@ -13,6 +13,7 @@ use tokio::runtime::Runtime;
 
 use crate::gates::{ALERT, CLEAR, FORD, wait_for_answer};
 use crate::harness::{Program, Site, eventually};
+use crate::mosquitto::Mosquitto;
 
 const BOTH: &str = r#"sender = "floods@valley.example"
 [[rule]]
@@ -190,4 +191,28 @@ fn an_alert_that_the_disk_refuses_is_posted_all_the_same_and_outlasts_a_restart(
     let (receiver, _follower) = (Receiver::start(address, |_, _| 200), follow(&site, address));
     let has_ended = || events(&receiver.taken(1)).contains(&"all-clear").then_some(());
     eventually(|| "the all-clear".into(), has_ended);
+}
+
+#[test]
+fn a_broker_that_is_away_holds_up_no_post_and_gets_each_document_after_a_kill() {
+    let (site, address) = start();
+    let (receiver, away) = (Receiver::start(address, |_, _| 200), free_addresses(1).unwrap()[0]);
+    let follow = |broker: &str| {
+        let mut command =
+            site.command(&format!("follow --rules ford.toml --state state --bookmark place --mqtt {broker}"));
+        Program::spawn(command.env("TIDEWATCH_WEBHOOK", format!("http://duty:hunter2@{address}/s3cret")))
+    };
+    let mut follower = follow(&away.to_string());
+    flood_and_ebb(&site, &mut follower);
+    site.submit(0, "level=4");
+    assert_eq!(events(&receiver.taken(3)), ["alert", "all-clear", "alert"]);
+    let is_empty = || fs::read_dir(site.path("place.webhook")).unwrap().next().is_none();
+    eventually(|| "its files to go".into(), || is_empty().then_some(()));
+    drop(follower);
+
+    let broker = Mosquitto::start(&site);
+    let mut siren = broker.identifiers_of_alerts();
+    let _follower = follow(&broker.address.to_string());
+    receiver.taken(3).iter().for_each(|it| _ = siren.wait_for(it["identifier"].as_str().unwrap()));
+    assert_eq!(receiver.posts.lock().unwrap().len(), 3, "the webhook gets none again");
 }

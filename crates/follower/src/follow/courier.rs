@@ -1,0 +1,259 @@
+//! The documents that a webhook is owed, each posted at least once.
+//!
+//! Each waits as a file beside the bookmark until the receiver has answered 2xx, and the bookmark passes it only once that
+//! file is synced. So nothing else ever waits for the receiver, and a restart needs no node to send what is owed.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::{fs, io};
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde_json::{Value, json};
+use tidewatch_disk::durable;
+use tidewatch_proof::{Roster, SensorId};
+use tokio::time::{Instant, sleep};
+
+use super::parcels::{PAUSES, Parcel, Parcels};
+use super::posted::Posted;
+use super::refused::Subject;
+use super::trouble::Trouble;
+use super::webhook::{Failure, Receiver, Webhook};
+use super::{FollowError, Notify};
+use crate::blocking::blocking;
+use crate::cap::{Draft, Message};
+use crate::export::{gauge_name, timestamp};
+
+/// So many documents wait in memory while the disk refuses them.
+const IN_MEMORY_MAX: usize = 1_024;
+
+pub(super) struct Courier<R = Webhook> {
+    to: R,
+    folder: PathBuf,
+    parcels: Mutex<Parcels>,
+    arrival: tokio::sync::Notify,
+    /// Held while a file is written or removed, so that the folder stays as the parcels have it.
+    filing: tokio::sync::Mutex<Filing>,
+}
+
+struct Filing {
+    posted: Posted,
+    next_number: u64,
+}
+
+impl<R: Receiver> Courier<R> {
+    /// With what earlier runs of the bookmark at this path, and of this id, have left.
+    pub(super) fn open(to: R, (bookmark, id): (&Path, String), roster: &Roster) -> Result<Self, FollowError> {
+        let (folder, mut left) = (bookmark.with_added_extension("webhook"), Vec::new());
+        let files = make(&folder).and_then(|()| fs::read_dir(&folder)?.collect::<io::Result<Vec<_>>>());
+        for file in files.map_err(FollowError::file(&folder))? {
+            let name = file.file_name().to_string_lossy().into_owned();
+            let parts = name.strip_suffix(".json").and_then(|it| it.split_once('-'));
+            if let Some((Ok(number), identifier)) = parts.map(|(number, rest)| (number.parse(), rest.into()))
+            {
+                let body = fs::read(file.path()).ok().and_then(|it| serde_json::from_slice(&it).ok());
+                let body: Value = body.unwrap_or_default();
+                let is_alert = body["event"] == "alert";
+                let parcel =
+                    Parcel { number, identifier, is_alert, unfiled: None, is_inherited: true, errors: 0 };
+                left.push((subject_of(&body, roster).unwrap_or((name, None)), parcel));
+            }
+        }
+        left.sort_by_key(|(_, parcel)| parcel.number);
+        let next_number = left.last().map_or(0, |(_, last)| last.number.saturating_add(1));
+        let mut parcels = Parcels::default();
+        left.into_iter().for_each(|(subject, parcel)| parcels.push(subject, parcel));
+        let filing =
+            Filing { posted: Posted::open(bookmark.with_added_extension("posted"), id), next_number };
+        Ok(Self { to, folder, parcels: parcels.into(), arrival: Default::default(), filing: filing.into() })
+    }
+
+    /// Takes on a document, which has a `draft` unless it is not saved. After an error it is still posted, but would not
+    /// outlast a restart, so it must be offered again.
+    ///
+    /// A restart offers each subject's last documents again. Those that an earlier run had are repeats, unless one `is_in_order`
+    /// and follows one that no run is known to have had. So the last of the outbox is always the last to be posted.
+    pub(super) async fn take(
+        &self,
+        roster: &Roster,
+        subject: &Subject,
+        message: &Message,
+        draft: Option<&Draft>,
+        is_in_order: bool,
+    ) -> Result<(), FollowError> {
+        let (mut filing, identifier) = (self.filing.lock().await, &message.identifier);
+        let is_open = is_in_order && self.parcels().opened.contains(subject);
+        let waiting = self
+            .parcels()
+            .find(subject, identifier)
+            .map(|it| (std::mem::take(&mut it.is_inherited), it.number, it.unfiled.clone()));
+        let was_inherited = waiting.as_ref().map(|it| it.0).or(filing.posted.offer(identifier));
+        if was_inherited.is_some_and(|it| !(it && is_open)) {
+            let Some((_, number, Some(body))) = waiting else { return Ok(()) };
+            self.write(number, identifier, body).await?;
+            self.parcels().find(subject, identifier).into_iter().for_each(|it| it.unfiled = None);
+            return Ok(());
+        }
+        let (number, body) = (filing.next_number, body(roster, subject, message, draft));
+        filing.next_number = number.saturating_add(1);
+        let filed = self.write(number, identifier, body.clone()).await;
+        if let Some((_, earlier, _)) = waiting {
+            self.parcels().remove(subject, earlier);
+            let path = self.file(earlier, identifier);
+            blocking(move || fs::remove_file(path)).await.ok();
+        }
+        let mut parcels = self.parcels();
+        parcels.opened.extend(is_in_order.then(|| subject.clone()));
+        if filed.is_ok() || parcels.all().filter(|it| it.unfiled.is_some()).count() < IN_MEMORY_MAX {
+            let (is_alert, unfiled) = (is_alert(draft), filed.is_err().then_some(body));
+            let identifier = identifier.clone();
+            let parcel = Parcel { number, identifier, is_alert, unfiled, is_inherited: false, errors: 0 };
+            parcels.push(subject.clone(), parcel);
+            self.arrival.notify_one();
+        }
+        filed
+    }
+
+    /// Posts them, for ever.
+    pub(super) async fn run(&self, notify: &Notify) {
+        let (mut trouble, mut turns, receiver) =
+            (Trouble::default(), FuturesUnordered::new(), self.to.name());
+        loop {
+            turns.extend(std::iter::from_fn(|| self.parcels().begin_turn(Instant::now())).map(
+                async |subject| {
+                    let failure = self.take_turn(&subject, notify).await;
+                    // A receiver that is away is asked only a few times a second, however many documents wait.
+                    if matches!(failure, Some(Failure::Away(_))) {
+                        sleep(PAUSES.0 / 2).await;
+                    }
+                    (subject, failure)
+                },
+            ));
+            let (subject, failure) = tokio::select! {
+                Some(turn) = turns.next() => turn,
+                () = self.arrival.notified() => continue,
+                () = sleep(PAUSES.0 / 2) => continue,
+            };
+            self.parcels().end_turn(&subject, failure.as_ref(), Instant::now());
+            match failure {
+                Some(Failure::Away(why) | Failure::Erred(why)) => {
+                    trouble.tell(notify, format!("alerts wait for the webhook at {receiver}: {why}"));
+                }
+                None if !self.parcels().has_failures() && trouble.end() => {
+                    notify(format!("the webhook at {receiver} takes alerts again"));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Posts the subject's first document, or the first that the receiver takes of those that may pass it.
+    async fn take_turn(&self, subject: &Subject, notify: &Notify) -> Option<Failure> {
+        let (parcels, mut last) = (self.parcels().of(subject).to_vec(), None);
+        for (place, parcel) in parcels.iter().enumerate() {
+            let (path, unfiled) = (self.file(parcel.number, &parcel.identifier), parcel.unfiled.clone());
+            let file = path.clone();
+            let outcome =
+                match blocking(move || unfiled.map_or_else(|| fs::read(file).map(Bytes::from), Ok)).await {
+                    Ok(body) => self.to.post(&parcel.identifier, body).await.map(|()| &parcels[..place]),
+                    // The operator has withdrawn it.
+                    Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(&[][..]),
+                    Err(why) => Err(Failure::Refused(why.to_string())),
+                };
+            let failure = match outcome {
+                Ok(passed) => {
+                    self.finish(subject, passed, parcel, notify).await;
+                    return None;
+                }
+                Err(failure) => last.insert(failure),
+            };
+            if let (0, Failure::Refused(why) | Failure::Erred(why)) = (parcel.errors, &failure) {
+                notify(format!("{} waits for the webhook at {}: {why}", path.display(), self.to.name()));
+            }
+            if !self.parcels().fail(subject, &parcel.identifier, failure) {
+                break;
+            }
+        }
+        last
+    }
+
+    /// Those that it has `passed` are given up, since the receiver would take the last to arrive for the present.
+    async fn finish(&self, subject: &Subject, passed: &[Parcel], taken: &Parcel, notify: &Notify) {
+        let mut filing = self.filing.lock().await;
+        for Parcel { number, identifier, .. } in passed.iter().chain([taken]) {
+            let is_inherited = self.parcels().find(subject, identifier).is_some_and(|it| it.is_inherited);
+            if blocking(filing.posted.note(identifier, is_inherited)).await.is_err() {
+                filing.posted.unstored();
+            }
+            // A file that stays is only sent again by the next run.
+            let path = self.file(*number, identifier);
+            if *number == taken.number {
+                blocking(move || fs::remove_file(path)).await.ok();
+            } else {
+                blocking(move || fs::rename(&path, path.with_added_extension("passed"))).await.ok();
+                notify(format!(
+                    "{identifier} is posted no more, since the webhook refused it and took a later one"
+                ));
+            }
+            self.parcels().remove(subject, *number);
+        }
+    }
+
+    async fn write(&self, number: u64, identifier: &str, body: Bytes) -> Result<(), FollowError> {
+        let (folder, path) = (self.folder.clone(), self.file(number, identifier));
+        let write = move || make(&folder).and_then(|()| durable::replace(&path, &body));
+        blocking(write).await.map_err(FollowError::file(&self.folder))
+    }
+
+    fn file(&self, number: u64, identifier: &str) -> PathBuf {
+        self.folder.join(format!("{number:08}-{identifier}.json"))
+    }
+
+    fn parcels(&self) -> MutexGuard<'_, Parcels> {
+        self.parcels.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Makes the folder, so that it outlasts a power cut, unless it is there.
+fn make(folder: &Path) -> io::Result<()> {
+    if !folder.is_dir() {
+        fs::create_dir(folder)?;
+        fs::File::open(folder.join(".."))?.sync_all()?;
+    }
+    Ok(())
+}
+
+/// The files of 2.0.0 have only the gauge's name, which can change.
+fn subject_of(body: &Value, roster: &Roster) -> Option<Subject> {
+    let mut ids = (0..roster.sensors().len() as u32).map(SensorId);
+    let stated = body["sensor"].as_u64().and_then(|id| id.try_into().ok()).map(SensorId);
+    let gauge = match body["gauge"].as_str() {
+        Some(name) => Some(stated.or_else(|| ids.find(|id| gauge_name(roster, *id) == name))?),
+        None => None,
+    };
+    Some((body["rule"].as_str()?.into(), gauge))
+}
+
+fn is_alert(draft: Option<&Draft>) -> bool {
+    draft.is_none_or(|it| it.clears.is_empty())
+}
+
+fn body(roster: &Roster, (rule, gauge): &Subject, message: &Message, draft: Option<&Draft>) -> Bytes {
+    let body = json!({
+        "identifier": message.identifier,
+        "event": if is_alert(draft) { "alert" } else { "all-clear" },
+        "rule": rule,
+        "gauge": gauge.map(|it| gauge_name(roster, it)),
+        "sensor": gauge.map(|it| it.0),
+        "saved": draft.is_some(),
+        "index": draft.map(|it| it.at.index),
+        "time": draft.map(|it| timestamp(it.at.time_ms)),
+        "text": message.summary,
+        "cap": message.xml,
+    });
+    body.to_string().into()
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,160 @@
+//! A courier on a real folder, through kills and before receivers that fail in every way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+use tidewatch_proof::Valley;
+use tokio::time::timeout;
+
+use super::*;
+
+/// What becomes of a post: how long it takes, and its outcome.
+type Mood = Box<dyn FnMut(&str) -> (u64, Result<(), Failure>) + Send>;
+
+#[derive(Clone)]
+struct Pager(Arc<Mutex<(Mood, Vec<String>)>>);
+
+impl Receiver for Pager {
+    fn name(&self) -> &str {
+        "pager"
+    }
+
+    async fn post(&self, identifier: &str, _: Bytes) -> Result<(), Failure> {
+        let (ms, outcome) = {
+            let (mood, taken) = &mut *self.0.lock().unwrap();
+            let answer = mood(identifier);
+            taken.extend(answer.1.is_ok().then(|| identifier.into()));
+            answer
+        };
+        sleep(Duration::from_millis(ms)).await;
+        outcome
+    }
+}
+
+struct Rig {
+    folder: TempDir,
+    roster: Roster,
+    pager: Pager,
+}
+
+/// A rule, a gauge and a count. Odd counts are all-clears.
+type Document = (&'static str, u32, u32);
+
+fn name((rule, gauge, count): Document) -> String {
+    format!("{rule}-{gauge}-{count}")
+}
+
+impl Rig {
+    fn new(mood: impl FnMut(&str) -> (u64, Result<(), Failure>) + Send + 'static) -> Self {
+        let pager = Pager(Arc::new(Mutex::new((Box::new(mood), Vec::new()))));
+        Self { folder: TempDir::new().unwrap(), roster: Valley::new([1; 32], 4, 4).unwrap().roster, pager }
+    }
+
+    /// Starts a courier, offers it these, and kills it so long afterwards.
+    async fn live(&self, documents: impl IntoIterator<Item = Document>, ms: u64) {
+        let bookmark = self.folder.path().join("place");
+        let courier = Courier::open(self.pager.clone(), (&bookmark, "id".into()), &self.roster).unwrap();
+        let offer = async {
+            for it @ (rule, gauge, count) in documents {
+                let message = Message { identifier: name(it), summary: String::new(), xml: String::new() };
+                let draft =
+                    Draft { clears: vec![Default::default(); count as usize % 2], ..Draft::default() };
+                let subject = (rule.into(), Some(SensorId(gauge)));
+                courier.take(&self.roster, &subject, &message, Some(&draft), true).await.unwrap();
+            }
+            // A kill between two milliseconds finds no file half written, which would go on here and not in a real one.
+            sleep(Duration::from_millis(ms)).await;
+        };
+        let notify: Notify = Arc::new(drop);
+        let mut run = std::pin::pin!(courier.run(&notify));
+        tokio::select! { () = offer => {}, () = &mut run => {} }
+        let idle = async { drop(courier.filing.lock().await) };
+        tokio::select! { biased; _ = timeout(Duration::from_secs(60), idle) => {}, () = run => {} }
+    }
+
+    fn taken(&self) -> Vec<String> {
+        self.pager.0.lock().unwrap().1.clone()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn through_kills_and_failures_no_document_is_lost_and_none_arrives_behind_a_later_one() {
+    for seed in 0..40 {
+        let (rng, mut own) = (&mut StdRng::seed_from_u64(seed), StdRng::seed_from_u64(!seed));
+        let refused = Arc::new(Mutex::new(BTreeSet::new()));
+        let (noted, calm_at) = (refused.clone(), Instant::now() + Duration::from_secs(60));
+        let rig = Rig::new(move |identifier| match own.random_range(0..10) {
+            _ if Instant::now() > calm_at => (7, Ok(())),
+            0 => (30_001, Err(Failure::Away("silence".into()))),
+            1 | 2 => (7, Err(Failure::Away("503".into()))),
+            3 => (7, Err(Failure::Erred("500".into()))),
+            4 => {
+                noted.lock().unwrap().insert(identifier.to_owned());
+                (7, Err(Failure::Refused("409".into())))
+            }
+            _ => (own.random_range(1..900), Ok(())),
+        });
+        let (mut all, mut counts, mut kept) = (Vec::new(), BTreeMap::new(), 0);
+        for _ in 0..6 {
+            for _ in 0..rng.random_range(0..5) {
+                let (rule, gauge) = (["a", "b"][rng.random_range(0..2)], rng.random_range(0..2));
+                all.push((rule, gauge, *counts.entry((rule, gauge)).and_modify(|it| *it += 1).or_insert(0)));
+            }
+            rig.live(all[kept..].iter().copied(), rng.random_range(1..4_000)).await;
+            kept = rng.random_range(kept..=all.len());
+        }
+        rig.live(all[kept..].iter().copied(), 400_000).await;
+        let taken = rig.taken();
+        for (&(rule, gauge), &last) in &counts {
+            let own =
+                taken.iter().filter_map(|it| it.strip_prefix(&format!("{rule}-{gauge}-"))?.parse().ok());
+            let own: Vec<u32> = own.collect();
+            assert!(own.is_sorted() && own.last() == Some(&last), "seed {seed}: {taken:?}");
+            let is_excused = |count| refused.lock().unwrap().contains(&name((rule, gauge, count)));
+            assert!(
+                (0..last).all(|count| own.contains(&count) || is_excused(count)),
+                "seed {seed}: {taken:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_word_is_right_even_if_the_list_of_posted_documents_is_lost() {
+    let mut is_first = true;
+    let rig = Rig::new(move |identifier| match identifier == "a-0-2" && std::mem::take(&mut is_first) {
+        true => (30_000, Err(Failure::Away("silence".into()))),
+        false => (7, Ok(())),
+    });
+    let documents = [("a", 0, 1), ("a", 0, 2)];
+    rig.live(documents, 1_000).await;
+    fs::remove_file(rig.folder.path().join("place.posted")).unwrap();
+    rig.live(documents, 60_000).await;
+    assert_eq!(rig.taken().last().unwrap(), "a-0-2");
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_that_fail_or_hang_for_ever_hold_up_no_other_gauge_and_no_later_alert() {
+    let rig = Rig::new(|identifier| match identifier {
+        "a-0-1" => (7, Err(Failure::Erred("404".into()))),
+        _ if identifier.starts_with("hung") => (30_000, Err(Failure::Away("silence".into()))),
+        _ => (7, Ok(())),
+    });
+    let hung = (0..3).map(|gauge| ("hung", gauge, 0));
+    rig.live(hung.chain([("a", 0, 1), ("a", 0, 2), ("a", 1, 0)]), 1_000).await;
+    assert_eq!(rig.taken(), ["a-1-0"]);
+    rig.live([], 300_000).await;
+    assert_eq!(rig.taken(), ["a-1-0", "a-0-2"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_rules_alert_waits_for_few_of_anothers() {
+    let rig = Rig::new(|_| (50, Ok(())));
+    rig.live((0..200).map(|gauge| ("all", gauge, 0)).chain([("ford", 0, 0)]), 60_000).await;
+    let taken = rig.taken();
+    assert!(taken.len() == 201 && taken[..10].contains(&"ford-0-0".into()), "{taken:?}");
+}

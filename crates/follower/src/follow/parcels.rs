@@ -1,0 +1,127 @@
+//! Which of a webhook's documents is posted next. It has no disk, socket or clock.
+//!
+//! Each rule and gauge has a lane, whose documents go in their order, and wait for no other lane's. Rules take turns.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+
+use super::refused::Subject;
+use super::webhook::Failure;
+
+/// The pause after a failure doubles from the first to the last.
+pub(super) const PAUSES: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(8));
+/// How often a document is tried whose body the receiver has refused.
+const REFUSED_PAUSE: Duration = Duration::from_secs(120);
+/// So many errors in a row, which take 15 s, may be the fault of the body. A later alert then tries to pass it.
+const ERRORS_MAX: u32 = 6;
+/// Lanes that post at once, and how many of those may have failed before. So some places are always left for new alerts.
+const POSTING_MAX: usize = 4;
+const RETRYING_MAX: usize = 2;
+
+/// A document that the receiver is owed.
+#[derive(Clone)]
+pub(super) struct Parcel {
+    /// What its file's name begins with.
+    pub(super) number: u64,
+    pub(super) identifier: String,
+    pub(super) is_alert: bool,
+    /// Its body, until its file has that.
+    pub(super) unfiled: Option<Bytes>,
+    /// Whether an earlier run left it, and this one has not offered it again.
+    pub(super) is_inherited: bool,
+    /// How many of its last tries were answered with an error that may be its own.
+    pub(super) errors: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Parcels {
+    lanes: BTreeMap<Subject, Lane>,
+    /// The lanes that are posting, with whether each has failed before.
+    posting: BTreeMap<Subject, bool>,
+    /// When each rule last had a turn.
+    turns: BTreeMap<String, u64>,
+    turn: u64,
+    /// The subjects for which this run has had a saved document that no earlier run had.
+    pub(super) opened: BTreeSet<Subject>,
+}
+
+#[derive(Default)]
+struct Lane {
+    parcels: Vec<Parcel>,
+    /// After a failure, when it is tried again, and the pause before that.
+    retry: Option<(Instant, Duration)>,
+    /// Whether a document has come during its turn.
+    has_news: bool,
+}
+
+impl Parcels {
+    pub(super) fn of(&self, subject: &Subject) -> &[Parcel] {
+        self.lanes.get(subject).map_or(&[], |lane| &lane.parcels)
+    }
+
+    pub(super) fn find(&mut self, subject: &Subject, identifier: &str) -> Option<&mut Parcel> {
+        self.lanes.get_mut(subject)?.parcels.iter_mut().find(|it| it.identifier == identifier)
+    }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = &Parcel> {
+        self.lanes.values().flat_map(|lane| &lane.parcels)
+    }
+
+    /// Its lane is due at once, and begins with any that it owes from before.
+    pub(super) fn push(&mut self, subject: Subject, parcel: Parcel) {
+        let lane = self.lanes.entry(subject).or_default();
+        (lane.retry, lane.has_news) = (None, true);
+        lane.parcels.push(parcel);
+    }
+
+    pub(super) fn remove(&mut self, subject: &Subject, number: u64) {
+        let Some(lane) = self.lanes.get_mut(subject) else { return };
+        lane.parcels.retain(|it| it.number != number);
+        if lane.parcels.is_empty() {
+            self.lanes.remove(subject);
+        }
+    }
+
+    /// A lane whose turn it is. It has no other until it calls [`end_turn`](Self::end_turn).
+    pub(super) fn begin_turn(&mut self, now: Instant) -> Option<Subject> {
+        let may_retry = self.posting.values().filter(|it| **it).count() < RETRYING_MAX;
+        let is_due = |lane: &Lane| lane.retry.is_none_or(|(at, _)| may_retry && at <= now);
+        let lanes = (self.posting.len() < POSTING_MAX).then_some(&mut self.lanes)?.iter_mut();
+        let ready = lanes.filter(|(subject, lane)| is_due(lane) && !self.posting.contains_key(*subject));
+        let (subject, lane) = ready.min_by_key(|((rule, _), lane)| {
+            (lane.retry.is_some(), self.turns.get(rule), lane.retry, lane.parcels[0].number)
+        })?;
+        lane.has_news = false;
+        self.turn += 1;
+        self.turns.insert(subject.0.clone(), self.turn);
+        self.posting.insert(subject.clone(), lane.retry.is_some());
+        Some(subject.clone())
+    }
+
+    /// Takes word of a failed post, and tells whether the lane's next document may try to pass it.
+    pub(super) fn fail(&mut self, subject: &Subject, identifier: &str, failure: &Failure) -> bool {
+        let Some(parcel) = self.find(subject, identifier) else { return false };
+        parcel.errors = if matches!(failure, Failure::Away(_)) { 0 } else { parcel.errors.saturating_add(1) };
+        let (number, is_suspect) = (parcel.number, parcel.errors >= ERRORS_MAX);
+        matches!(failure, Failure::Refused(_))
+            || is_suspect && self.of(subject).iter().any(|it| it.number > number && it.is_alert)
+    }
+
+    /// With the failure of the turn's last post, if it has one.
+    pub(super) fn end_turn(&mut self, subject: &Subject, failure: Option<&Failure>, now: Instant) {
+        self.posting.remove(subject);
+        let Some(lane) = self.lanes.get_mut(subject) else { return };
+        let pause = failure.filter(|_| !lane.has_news).map(|failure| match failure {
+            Failure::Refused(_) => REFUSED_PAUSE,
+            _ => lane.retry.map_or(PAUSES.0, |(_, pause)| PAUSES.1.min(2 * pause)),
+        });
+        lane.retry = pause.map(|pause| (now + pause, pause));
+    }
+
+    pub(super) fn has_failures(&self) -> bool {
+        self.lanes.values().any(|lane| lane.retry.is_some_and(|(_, pause)| pause != REFUSED_PAUSE))
+    }
+}

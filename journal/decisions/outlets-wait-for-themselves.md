@@ -1,0 +1,34 @@
+# Each outlet waits only for itself
+
+## The problem
+
+Five finds had one shape: a document waited for something that was none of its business, or lost its place in a restart. A [dead broker](../bugs/bug-dead-broker-stops-other-outlets.md) stopped the webhook, [one body](../bugs/bug-one-body-blocks-a-webhook.md) or [4,000 others](../bugs/bug-alert-behind-4000-documents.md) held up an alert, and [a kill](../bugs/bug-old-all-clear-after-a-kill.md) left an all-clear last in a flood.
+The invariant is that an outlet waits only for itself, and a document only for those of its own rule and gauge, through kills.
+
+## The broker
+
+| Option | Why, or why not |
+|---|---|
+| Give the publish a time limit | It cancels the queue of refused documents midway, which can lose an owed all-clear. A hung broker would still cost each of 4,000 documents that time |
+| Keep finished documents in a queue | Each has up to 128 receipts, so a long outage has no bound on memory |
+| **A second outbox of drafts, with the last 64 documents kept whole** | Drafts are small and bounded. A calm broker costs no second fetch of receipts |
+
+That outbox must not ration again. On paper a second ration took the loan from an alert that follows an all-clear, and left the all-clear last for a minute.
+
+## The webhook's order through a kill
+
+| Option | Why, or why not |
+|---|---|
+| Write the bookmark after each document | It wears out flash, and there is still a moment between the post and the write |
+| Post whatever is offered again | The last word is right in the end, but an old all-clear arrives in the flood. One that was refused before arrives last for a receiver that drops repeats |
+| Remember each subject's newest index | After an edit of a rule, a later document can have an earlier index |
+| **A synced list of the last 32,768 identifiers** | It is exact. If it is lost, the second option takes over |
+
+The list costs one small sync for each document.
+
+## Whose fault is an error?
+
+A 500 may be an outage, or a receiver that chokes on one body, as a 404 may be for a ticket that somebody has closed. If it is an outage, letting a later document pass can lose the earlier one, when the receiver recovers between the two posts. If it is the body, waiting loses every later alert of that gauge.
+So statuses that only an outage gives never let anything pass. Others do after six in a row, which takes 15 s, and only for an alert, straight after the earlier one has failed once more. What is left is a recovery within those milliseconds of each 8 s. It costs a document that a later alert has overtaken, and its file is kept.
+
+Four lanes post at once, of which two may be ones that have failed. So bodies that hang for 30 s cannot take the places of new alerts.
