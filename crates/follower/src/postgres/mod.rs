@@ -17,6 +17,7 @@ use tidewatch_proof::{Entry, Head, Seal};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_postgres::Client;
+use tokio_postgres::error::DbError;
 
 pub use self::database::Database;
 use self::rows::Rows;
@@ -25,11 +26,11 @@ use crate::follow::trouble::Trouble;
 use crate::follow::{FollowError, Notify};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// A connection on which one step takes longer is given up. The server does the same, to free a frozen feed's lock.
+/// A connection on which one step takes longer is given up. So an older transaction of a feed is dead, and its lock is freed.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// Transactions grow, up to so many bytes of rows, while each takes less than [`QUICK`].
+/// A connection's transactions grow from one entry up to so many bytes of rows, and shrink unless they are [`QUICK`].
 const BATCH_BYTES_MAX: usize = 4 << 20;
-const QUICK: Duration = Duration::from_secs(1);
+const QUICK: Duration = Duration::from_secs(5);
 /// Pages of the log that wait in memory for the database.
 const PAGES_MAX: usize = 16;
 /// A stretch that has no reading is worth no transaction until it is this long.
@@ -42,6 +43,10 @@ const CHECK_EVERY: Duration = Duration::from_secs(2);
 enum Lapse {
     #[error("{}", database::explain(.0))]
     Database(#[from] tokio_postgres::Error),
+    #[error("{0}")]
+    Unreached(String),
+    #[error("it refuses {0}: {1}. Mend that in the database, and the feed goes on from there")]
+    Refused(String, String),
     #[error("it does not answer")]
     Silent(#[from] tokio::time::error::Elapsed),
     #[error("another feed has moved the place in `tidewatch_feed`")]
@@ -50,6 +55,15 @@ enum Lapse {
     Emptied,
     #[error("{0}")]
     Unfit(&'static str),
+}
+
+/// What outlasts a connection.
+#[derive(Default)]
+struct Past {
+    trouble: Trouble,
+    has_found_tables: bool,
+    /// Whether rows have been refused, and none has been stored since.
+    is_refused: bool,
 }
 
 /// The row of `tidewatch_feed`.
@@ -69,14 +83,15 @@ struct Batch {
 
 /// Feeds the database for ever. It begins at `options.from` if the database has no place yet.
 ///
-/// It ends only if the database is another valley's. It waits through all else, and tells why.
+/// It ends only if the database is unfit, as another valley's is. It waits through all else, and tells why.
 pub async fn feed(reader: Reader, database: Database, options: FollowOptions, notify: Notify) -> FollowError {
-    let (mut trouble, mut may_create) = (Trouble::default(), true);
+    let mut past = Past::default();
     loop {
-        let Err(lapse) = session(&reader, &database, options, &notify, &mut trouble, &mut may_create).await;
+        let Err(lapse) = session(&reader, &database, options, &notify, &mut past).await;
+        past.is_refused |= matches!(lapse, Lapse::Refused(..));
         match lapse {
             Lapse::Unfit(why) => return FollowError::Postgres(why),
-            lapse => trouble.tell(&notify, format!("readings wait for PostgreSQL: {lapse}")),
+            lapse => past.trouble.tell(&notify, format!("readings wait for PostgreSQL: {lapse}")),
         }
         sleep(RETRY_AFTER).await;
     }
@@ -87,23 +102,26 @@ async fn session(
     database: &Database,
     options: FollowOptions,
     notify: &Notify,
-    trouble: &mut Trouble,
-    may_create: &mut bool,
+    past: &mut Past,
 ) -> Result<Infallible, Lapse> {
-    let (mut client, _connection) = timeout(PATIENCE, database.connect()).await??;
-    let place = timeout(PATIENCE, open(&mut client, reader, *may_create)).await??;
-    *may_create = false;
+    let (mut client, _connection) = database.connect().await.map_err(Lapse::Unreached)?;
+    let place = timeout(PATIENCE, open(&mut client, reader, !past.has_found_tables)).await??;
+    past.has_found_tables = true;
     let (held, seal) = place.held.unwrap_or_default();
     seal.iter().for_each(|seal| reader.recall_seal(seal));
     let options = FollowOptions { from: place.next.or(options.from), ..options };
     let follower = Follower::new(reader.clone(), options).resuming(held, None);
     let (pages, mut read) = mpsc::channel(PAGES_MAX);
     let write = async {
-        let (mut stored, mut bytes_max) = (place.next, 0);
+        let (mut stored, mut bytes_max, mut rest) = (place.next, 0, None);
         loop {
-            let Ok(Some(mut batch)) = timeout(CHECK_EVERY, read.recv()).await else {
-                let row =
-                    timeout(PATIENCE, client.query_opt("select next from tidewatch_feed", &[])).await??;
+            if rest.is_none() {
+                rest = timeout(CHECK_EVERY, read.recv()).await.ok().flatten();
+            }
+            let Some(mut batch) = rest.take() else {
+                // A pooler may run a prepared statement on another connection than the one that has it.
+                let row = timeout(PATIENCE, client.query_typed_opt("select next from tidewatch_feed", &[]))
+                    .await??;
                 if row.map(|it| it.try_get(0)).transpose()? != Some(stored.map(|it| it as i64)) {
                     return Err(Lapse::Overtaken);
                 }
@@ -114,11 +132,17 @@ async fn session(
             {
                 batch.extend(more);
             }
-            let (next, began) = (batch.place.next, Instant::now());
+            (batch, rest) = batch.split(bytes_max);
+            let (next, bytes, began) = (batch.place.next, batch.len(), Instant::now());
             timeout(PATIENCE, commit(&mut client, stored, batch)).await??;
             stored = next;
-            bytes_max = if began.elapsed() < QUICK { BATCH_BYTES_MAX.min(2 * bytes_max + 1_000) } else { 0 };
-            if trouble.end() {
+            bytes_max = if began.elapsed() < QUICK {
+                bytes_max.max(2 * bytes).min(BATCH_BYTES_MAX)
+            } else {
+                bytes / 2
+            };
+            past.is_refused &= bytes == 0;
+            if !past.is_refused && past.trouble.end() {
                 notify("PostgreSQL takes readings again".into());
             }
         }
@@ -162,11 +186,26 @@ async fn read_log(mut follower: Follower, reader: &Reader, pages: mpsc::Sender<B
 ///
 /// A backup is restored into a database without tables, and new ones would make that fail. So a run makes them only once.
 async fn open(client: &mut Client, reader: &Reader, may_create: bool) -> Result<Place, Lapse> {
+    // The server's own timeouts do not end a `COPY` that waits for its rows. This fails only if the role may not do it.
+    let dead = format!(
+        "select pg_terminate_backend(pid) from pg_stat_activity join pg_locks using (pid) \
+         where relation = to_regclass('tidewatch_feed') and datname = current_database() and usename = session_user \
+         and application_name = current_setting('application_name') and wait_event = 'ClientRead' \
+         and xact_start < now() - interval '{} s'",
+        PATIENCE.as_secs()
+    );
+    client.batch_execute(&dead).await.ok();
     let (work, network) = (begin(client).await?, hex::encode(reader.roster().params().network));
     // A role that may only write must not be asked to create anything.
     if work.query_one("select to_regclass('tidewatch_feed') is null", &[]).await?.try_get(0)? {
         if !may_create {
             return Err(Lapse::Emptied);
+        }
+        let encoding = work.query_one("select current_setting('server_encoding')", &[]).await?;
+        if !["UTF8", "SQL_ASCII"].contains(&encoding.try_get(0)?) {
+            return Err(Lapse::Unfit(
+                "its encoding cannot hold every gauge's name: make one with `createdb -E UTF8 -T template0`",
+            ));
         }
         work.batch_execute(include_str!("tables.sql")).await?;
         work.execute("insert into tidewatch_feed (network) values ($1)", &[&network]).await?;
@@ -199,12 +238,27 @@ async fn commit(client: &mut Client, stored: Option<u64>, Batch { rows, place }:
     if work.execute(moving, &[&next, &held, &stored]).await? != 1 {
         return Err(Lapse::Overtaken);
     }
-    for (statement, csv) in rows.copies() {
-        let mut copy = std::pin::pin!(work.copy_in::<_, Bytes>(statement).await?);
-        copy.send(csv.into()).await?;
-        copy.finish().await?;
-    }
-    Ok(work.commit().await?)
+    let indices = rows.indices();
+    let store = async {
+        for (statement, csv) in rows.copies() {
+            let mut copy = std::pin::pin!(work.copy_in::<_, Bytes>(statement).await?);
+            copy.send(csv.into()).await?;
+            copy.finish().await?;
+        }
+        work.commit().await
+    };
+    store.await.map_err(|error| match indices.filter(|_| error.as_db_error().is_some_and(is_refusal)) {
+        Some((first, last)) if first == last => {
+            Lapse::Refused(format!("the entry at index {first}"), database::explain(&error))
+        }
+        Some(_) => Lapse::Refused("an entry".into(), database::explain(&error)),
+        None => error.into(),
+    })
+}
+
+/// Whether it is about what was sent, and not about a shutdown or a timeout.
+fn is_refusal(error: &DbError) -> bool {
+    !error.code().code().starts_with("57")
 }
 
 async fn begin(client: &mut Client) -> Result<tokio_postgres::Transaction<'_>, tokio_postgres::Error> {
@@ -221,7 +275,18 @@ impl Batch {
     }
 
     fn extend(&mut self, next: Self) {
-        self.rows.extend(&next.rows);
+        self.rows.extend(next.rows);
         self.place = next.place;
+    }
+
+    /// Its first part, of about so many bytes, and any rest.
+    fn split(mut self, bytes_max: usize) -> (Self, Option<Self>) {
+        let rows = self.rows.take_first(bytes_max);
+        match self.rows.indices() {
+            Some((next, _)) => {
+                (Self { rows, place: Place { next: Some(next), ..self.place.clone() } }, Some(self))
+            }
+            None => (Self { rows, ..self }, None),
+        }
     }
 }

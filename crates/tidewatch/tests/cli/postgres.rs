@@ -1,9 +1,10 @@
 //! A real PostgreSQL gets each reading exactly once.
 
 use std::fs;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
@@ -206,7 +207,7 @@ fn tls_is_verified_and_no_password_is_taken_from_a_command_line_or_shown() {
     site.submit(0, "level=1");
     site.make_ca("other");
     let database = Postgres::start(&site);
-    database.feed(&site, "?sslmode=require --ca other.pem").wait_until_said("certificate");
+    database.feed(&site, "?sslmode=require --ca other.pem").wait_until_said("subjectAltName");
     let misnamed = format!("postgresql://feed@localhost:{}/postgres?sslmode=require", database.port);
     site.spawn(&format!("follow --ca ca.pem --postgres {misnamed}")).wait_until_said("certificate");
     for url in ["postgresql://feed:hunter2@127.0.0.1/db", "postgresql://127.0.0.1/db?password=hunter2&bad"] {
@@ -273,4 +274,93 @@ fn the_manual_sets_a_database_back_after_a_restore_that_has_lost_entries() {
     assert_eq!(database.ask(&sql.replace(":end", &end.to_string())), "");
     let _feed = database.feed(&guided.site, "");
     database.wait_for(values, "1\n3");
+}
+
+#[test]
+fn a_refused_row_is_named_and_no_recovery_is_claimed_until_it_is_stored() {
+    let site = Site::start();
+    let database = Postgres::start(&site);
+    let mut feed = database.feed(&site, "");
+    database.wait_for(COUNTS, "0|0|");
+    feed.stop();
+    let refuse = "create sequence tries; alter table tidewatch_readings add constraint own check (number <> 40 or nextval('tries') < 0)";
+    assert_eq!(database.ask(refuse), "");
+    log_levels(&site, (0..50).map(|it| (1_700_000_000 + it, 1)));
+    let feed = database.feed(&site, "");
+    database.wait_for(COUNTS, "39|39|39");
+    feed.wait_until_said(&format!("refuses the entry at index {}:", site.index(39)));
+    let claims = || feed.lines().iter().filter(|it| it.contains("takes readings again")).count();
+    let (before, tries) = (claims(), database.ask("select last_value from tries"));
+    database.wait_for(&format!("select last_value > {tries} + 2 from tries"), "t");
+    assert_eq!(claims(), before, "{:?}", feed.lines());
+    assert_eq!(database.ask("alter table tidewatch_readings drop constraint own"), "");
+    database.wait_for(COUNTS, "50|50|50");
+    eventually(|| "word of the recovery".into(), || (claims() > before).then_some(()));
+
+    assert_eq!(database.ask("create database old encoding 'WIN1252' template template0"), "");
+    let mut old = database.feed(&site, "?dbname=old");
+    assert!(old.exit_code() == Some(1) && old.has_said("UTF8"), "{:?}", old.lines());
+}
+
+#[test]
+fn a_feed_that_hangs_in_a_copy_locks_out_no_other() {
+    let site = Site::start();
+    let database = Postgres::start(&site);
+    let mut feed = database.feed(&site, "");
+    database.wait_for(COUNTS, "0|0|");
+    feed.stop();
+    let mut psql = database.tool("psql", &format!("-X {}?application_name=tidewatch", database.url()));
+    psql.args(["-c", "update tidewatch_feed set next = next; copy tidewatch_gaps from stdin"]);
+    let mut hung =
+        psql.env("PGPASSWORD", PASSWORD).stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let age = "select now() - xact_start > '30 s' from pg_stat_activity where application_name = 'tidewatch'";
+    database.wait_for(age, "f");
+    sleep(Duration::from_secs(30));
+    site.submit(0, "level=1");
+    let _feed = database.feed(&site, "");
+    database.wait_for(COUNTS, "1|1|1");
+    hung.wait().unwrap();
+}
+
+#[test]
+fn a_hung_host_hides_no_later_one_and_a_pooler_causes_no_trouble() {
+    let site = Site::start();
+    let (database, hung) = (Postgres::start(&site), TcpListener::bind("127.0.0.1:0").unwrap());
+    let pool = free_addresses(1).unwrap()[0];
+    database.give("users", &format!("\"feed\" \"{PASSWORD}\"\n"));
+    let settings = format!(
+        "[databases]\npostgres = host=127.0.0.1 port={}\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = {}\n\
+         unix_socket_dir =\nauth_type = trust\nauth_file = users\npool_mode = transaction\n\
+         server_reset_query = deallocate all\nserver_reset_query_always = 1\n",
+        database.port,
+        pool.port()
+    );
+    database.give("pool.ini", &settings);
+    let _pooler = Program::spawn(&mut database.tool("/usr/sbin/pgbouncer", "pool.ini"));
+    eventually(|| "the pooler".into(), || TcpStream::connect(pool).ok());
+    let feed = site.spawn(&format!(
+        "follow --postgres postgresql://feed@{},{pool}/postgres",
+        hung.local_addr().unwrap()
+    ));
+    site.submit(0, "level=1");
+    database.wait_for(COUNTS, "1|1|1");
+    // Only a check that has worked can find this.
+    assert_eq!(database.ask("update tidewatch_feed set next = next + 1"), "");
+    feed.wait_until_said("another feed has moved the place");
+    assert!(!feed.has_said("prepared statement"), "{:?}", feed.lines());
+}
+
+#[test]
+fn a_page_that_takes_longer_than_a_transaction_may_is_stored_in_parts() {
+    let site = Site::start();
+    let database = Postgres::start(&site);
+    let mut feed = database.feed(&site, "");
+    database.wait_for(COUNTS, "0|0|");
+    feed.stop();
+    let slow = "alter table tidewatch_readings add check (pg_sleep(0.5) is not null)";
+    assert_eq!(database.ask(slow), "");
+    log_levels(&site, (0..100).map(|it| (1_700_000_000 + it, 1)));
+    let feed = database.feed(&site, "");
+    database.wait_for("select count(*) >= 20 from tidewatch_readings", "t");
+    assert!(!feed.has_said("readings wait"), "{:?}", feed.lines());
 }
