@@ -431,8 +431,7 @@ impl Archive {
     /// The same, unless it shows that the segment with this name and front is lost.
     async fn roster_for(&self, name: &str, front: &[u8]) -> Result<Arc<Roster>> {
         let roster = self.newest_roster().await?;
-        let is_lost = Header::parse(front).is_ok_and(|(header, _)| header.cut_by(&roster).is_some());
-        if is_lost { Err(Error::Lost(name.into())) } else { Ok(roster) }
+        if self.is_lost(name, front, &roster).await? { Err(Error::Lost(name.into())) } else { Ok(roster) }
     }
 
     pub(crate) async fn change(&self, epoch: u32) -> Result<Transition> {

@@ -289,10 +289,11 @@ impl Copier {
         let is_covered = |it: &Range<u64>| {
             it.end <= self.before.size() || *it != indices && start <= it.start && it.end <= indices.end
         };
-        for covered in self.archive.recent().await.into_iter().flatten().filter(is_covered) {
-            // It only takes room, and a bucket may forbid removals.
-            _ = self.archive.objects.remove(&self.archive.name(&covered)).await;
-        }
+        let mut covered =
+            Vec::from_iter(self.archive.recent().await.into_iter().flatten().filter(is_covered));
+        covered.sort_by_key(|it| it.end);
+        // A bucket may forbid removals.
+        _ = self.archive.remove_covered(covered, read).await;
         Ok(())
     }
 }

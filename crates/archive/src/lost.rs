@@ -7,23 +7,54 @@
 use std::ops::Range;
 
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Change, Closing, Prefix, Roster, Transition, merkle};
+use tidewatch_proof::{Change, Closing, Entry, Mark, Prefix, Roster, Transition, epoch_of, merkle};
 
 use crate::archive::change_name;
 use crate::segment::{self, HEADER_BYTES_MAX};
 use crate::{Archive, Error, Header, Result, Segment};
 
+/// The folder for segments that others have replaced, and that were not shown to have the same entries.
+pub(crate) const REPLACED: &str = "replaced";
+
 impl Header {
-    /// The end of the epoch that rules its seal out, if its seal is otherwise true.
+    /// The end of the epoch that rules its seal out. The seal must be true otherwise, unless it is of a lost epoch, whose
+    /// nodes the roster may not know.
     pub(crate) fn cut_by<'a>(&self, roster: &'a Roster) -> Option<&'a Transition> {
+        let (round, size) = (self.after.seal.head.round, self.after.tree.size());
+        let epoch = roster.epoch_of_seal(round);
         match self.after.verify(roster) {
+            Ok(()) => None,
             Err(tidewatch_proof::Error::PastClosing(epoch)) => roster.transition(epoch),
-            _ => None,
+            Err(_) if epoch == epoch_of(round) || self.after.verify_path().is_err() => None,
+            Err(_) => roster.transition(epoch).filter(|end| size >= end.closing.mark.index),
         }
     }
 }
 
 impl Archive {
+    /// Whether the segment with this name and front is lost under a roster.
+    pub(crate) async fn is_lost(&self, name: &str, front: &[u8], roster: &Roster) -> Result<bool> {
+        let Ok(front) = Header::parse(front) else { return Ok(false) };
+        let Some(end) = front.0.cut_by(roster) else { return Ok(false) };
+        if matches!(front.0.after.verify(roster), Err(tidewatch_proof::Error::PastClosing(_))) {
+            return Ok(true);
+        }
+        // No signature vouches for its round, and rot there must not make the restored log pass for lost.
+        let next = epoch_of(end.closing.round()) + 1;
+        let is_restored = |mark: Mark| {
+            mark.next_epoch() >= next
+                && roster.edition(mark.next_epoch()).is_some_and(|it| it.hash == mark.roster)
+        };
+        let segment = self.decode_lost(name, front).await?;
+        Ok(!segment.entries.iter().filter_map(Entry::mark).any(is_restored))
+    }
+
+    async fn decode_lost(&self, name: &str, front: (Header, Range<u64>)) -> Result<Segment> {
+        let bytes = self.objects.read(name).await?;
+        let decode = tokio::task::spawn_blocking(move || Segment::decode_after(front, &bytes));
+        decode.await.expect("decoding does not panic").map_err(Error::damaged(name))
+    }
+
     /// The entries of a lost segment that were restored, if any were, under the seal of the restore.
     pub(crate) async fn restored_part(&self, indices: &Range<u64>) -> Result<Option<Segment>> {
         let (name, roster) = (self.name(indices), self.newest_roster().await?);
@@ -33,9 +64,7 @@ impl Archive {
         let Some(end @ Transition { closing, .. }) = front.0.cut_by(&roster).filter(begins_before) else {
             return Ok(None);
         };
-        let bytes = self.objects.read(&name).await?;
-        let decode = tokio::task::spawn_blocking(move || Segment::decode_after(front, &bytes));
-        let mut segment = decode.await.expect("decoding does not panic").map_err(Error::damaged(&name))?;
+        let mut segment = self.decode_lost(&name, front).await?;
         let Some(after) = before_order(&segment, closing) else {
             // Rounds that were ordered from a few journals may differ from those that this segment has.
             let is_guessed = sure_size(end) + 1 < closing.mark.index;
@@ -137,10 +166,45 @@ impl Archive {
         Ok(())
     }
 
+    /// Removes the recent segments that others cover, by rising end. `last` has just been read back. One that is not of
+    /// the same log is moved aside. They only take room, so it stops at the first failure.
+    pub(crate) async fn remove_covered(&self, covered: Vec<Range<u64>>, mut last: Segment) -> Result<()> {
+        let mut tree = last.header.before.clone();
+        for indices in covered {
+            if !(tree.size() + 1..=last.header.indices().end).contains(&indices.end)
+                && tree.size() != indices.end
+            {
+                last = self.segment_at(indices.end - 1).await?;
+                tree = last.header.before.clone();
+            }
+            let [from, to] = [tree.size(), indices.end].map(|it| (it - last.header.before.size()) as usize);
+            tree.extend(&Vec::from_iter(last.entries[from..to].iter().map(Entry::leaf)));
+            let name = self.name(&indices);
+            let front = self.objects.read_part(&name, Some(0..HEADER_BYTES_MAX)).await;
+            match front.map(|front| Header::parse(&front)) {
+                Err(Error::Missing(_)) => continue,
+                Ok(Ok((header, _))) if header.after.tree == tree => {}
+                _ => self.keep_copy(REPLACED, &name, self.objects.read(&name).await?.into()).await?,
+            }
+            self.objects.remove(&name).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps an object's bytes in a folder, and sees that they are there. No other object there is in its way.
+    pub(crate) async fn keep_copy(&self, folder: &str, name: &str, bytes: Vec<u8>) -> Result<()> {
+        let digest = hex::encode(&merkle::leaf_hash(&bytes)[..8]);
+        for copy in [format!("{folder}/{name}"), format!("{folder}/{name}.{digest}")] {
+            self.objects.create(&copy, bytes.clone()).await?;
+            if self.objects.read(&copy).await? == bytes {
+                return Ok(());
+            }
+        }
+        Err(Error::Place(format!("the copy of {name} in {folder} does not read back as it was written")))
+    }
+
     async fn move_aside(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        self.objects
-            .create(&format!("lost/{}/{name}", hex::encode(&self.roster().hash()[..8])), bytes)
-            .await?;
+        self.keep_copy(&format!("lost/{}", hex::encode(&self.roster().hash()[..8])), name, bytes).await?;
         // A bucket may forbid removals, and a recent segment is in nobody's way.
         self.objects
             .remove(name)

@@ -1,16 +1,18 @@
 //! Writing damaged or missing rosters and recent segments anew.
 //!
 //! Each archive cuts its recent segments in its own places, so no other has a copy to put in. But nodes drop nothing that
-//! follows the whole segments, so those entries can be fetched again. Nothing is removed for this, and an archive that
-//! cannot be mended never passes for a shorter, sound one.
+//! follows the whole segments, so those entries can be fetched again. What is written over is kept in the folder `replaced`, and an
+//! archive that cannot be mended never passes for a shorter, sound one.
 
 use std::ops::Range;
+use std::time::UNIX_EPOCH;
 
 use futures_util::TryStreamExt;
 use tidewatch_proof::merkle::Frontier;
 
 use crate::archive::{change_name, json};
 use crate::first_roster::{self, FIRST_ROSTER};
+use crate::lost::REPLACED;
 use crate::source::pages;
 use crate::{Archive, Error, Result, Segment, Source};
 
@@ -94,7 +96,16 @@ impl Archive {
         entries.iter().for_each(|entry| tree.push(entry.leaf()));
         let bytes = Segment::encode(&before, &entries, source.prefix(&tree).await?, None);
         self.check_place().await?;
-        self.objects.replace(&self.name(&indices), bytes).await?;
+        let name = self.name(&indices);
+        match self.objects.read(&name).await {
+            Err(Error::Missing(_)) => {}
+            Err(_) => {
+                let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+                self.objects.link(&name, &format!("{REPLACED}/{name}.{now}")).await?;
+            }
+            Ok(old) => self.keep_copy(REPLACED, &name, old.into()).await?,
+        }
+        self.objects.replace(&name, bytes).await?;
         self.under(source.roster()).read(indices).await.map(drop)
     }
 }

@@ -160,6 +160,11 @@ impl Objects {
         self.store.put(&name.into(), bytes.into()).await.map(drop).map_err(failed("write", name))
     }
 
+    /// Gives an object a second name, without reading it.
+    pub(crate) async fn link(&self, name: &str, second: &str) -> Result<()> {
+        self.store.copy(&name.into(), &second.into()).await.map_err(failed("keep", name))
+    }
+
     pub(crate) async fn remove(&self, name: &str) -> Result<()> {
         self.store.delete(&name.into()).await.map_err(failed("remove", name))
     }

@@ -1,7 +1,7 @@
 //! Checking whole copies of the log against the roster, and against each other.
 //!
 //! A receipt leans on the quorum for the sensors' signatures and order. An audit leans on nobody: it
-//! checks each of those, builds the tree and the sensors' states again, and holds every copy's seal against it.
+//! checks each of those, builds the tree and the sensors' states again, and holds every copy's seal and the roster's closings against it.
 
 use rayon::prelude::*;
 use tidewatch_proof::merkle::Frontier;
@@ -33,6 +33,8 @@ pub struct Pass<'a, 'b> {
     state: Option<LogState>,
     /// The claims that end before the copy begins.
     skipped: usize,
+    /// The first epoch whose closing lies ahead.
+    epoch: u32,
     readings: u64,
     /// For each claim reached so far, whether this copy agrees with it.
     agreed: Vec<bool>,
@@ -68,6 +70,16 @@ pub enum Flaw {
     /// Its entries are not those that its own seal covers.
     #[error("its entries do not lead to the root that its seal signs")]
     WrongRoot,
+    /// It is not the log that its roster has come through.
+    #[error(
+        "FORK: its first {size} entries do not end with the closing of roster {epoch}, so it is of a log that was given up"
+    )]
+    LacksClosing {
+        /// The roster that was closed.
+        epoch: u32,
+        /// The size of the log there.
+        size: u64,
+    },
     /// Two valid seals contradict each other, which takes more than f liars.
     #[error("FORK: its first {size} entries are not those that {other} holds a valid seal for")]
     Fork {
@@ -160,7 +172,9 @@ impl<'a> Audit<'a> {
         let numbers = (0..self.roster.params().sensors as u32).map(SensorId).map(number).collect();
         let skipped = self.claims.partition_point(|claim| claim.head.size < frontier.size());
         let known = if is_checked { head.size } else { 0 };
+        let closed = self.roster.transitions().filter(|it| it.closing.size() <= frontier.size()).count();
         let mut pass = Pass {
+            epoch: closed as u32 + 1,
             audit: self,
             head,
             state: (frontier.size() == 0).then(LogState::default),
@@ -194,6 +208,7 @@ impl Pass<'_, '_> {
                 .map_err(|_| Flaw::FalseMark(index))?;
             self.readings += entry.reading_count() as u64;
             self.frontier.push(entry.leaf());
+            self.meet_closing()?;
             self.meet_claims();
         }
         Ok(())
@@ -250,6 +265,16 @@ impl Pass<'_, '_> {
         }
         *last = entry.number();
         Ok(())
+    }
+
+    fn meet_closing(&mut self) -> Result<(), Flaw> {
+        let (epoch, size) = (self.epoch, self.frontier.size());
+        let Some(end) = self.audit.roster.transition(epoch).filter(|it| it.closing.size() == size) else {
+            return Ok(());
+        };
+        self.epoch += 1;
+        let is_same = end.closing.mark.seal.head.root == self.frontier.root();
+        is_same.then_some(()).ok_or(Flaw::LacksClosing { epoch, size })
     }
 
     fn meet_claims(&mut self) {

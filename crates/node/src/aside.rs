@@ -1,4 +1,4 @@
-//! The logs that a node has skipped past, which it keeps until enough archives have served their entries.
+//! The logs that a node has skipped past, which it keeps until enough archives have served the very same entries.
 //!
 //! Each is in a folder `aside-FROM-TO` within the data folder, which `tidewatch audit` can read. It has no journal.
 
@@ -6,6 +6,10 @@ use std::fs::{self, File};
 use std::io::{self, Seek};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+
+use tidewatch_proof::Params;
+use tidewatch_proof::merkle::Frontier;
+use tidewatch_store::{FolderDisk, Inspection};
 
 const PREFIX: &str = "aside-";
 /// A folder that is being made or removed.
@@ -26,6 +30,11 @@ pub(crate) fn list(data: &Path) -> io::Result<Vec<Range<u64>>> {
     let mut all = Vec::from_iter(names(data)?.iter().filter_map(indices));
     all.sort_by_key(|it| it.start);
     Ok(all)
+}
+
+/// The tree that one ends with, if its checkpoint can be read.
+pub(crate) fn tree(data: &Path, indices: &Range<u64>, params: &Params) -> Option<Frontier> {
+    Some(Inspection::open(FolderDisk::read_only(&path(data, indices)).ok()?, params).ok()?.tree())
 }
 
 /// Durably keeps the folder's log, which has these entries, has just had a checkpoint, and is not being written.

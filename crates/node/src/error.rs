@@ -66,9 +66,10 @@ pub enum Error {
     Disk(io::Error),
     /// The node has met a seal that contradicts one of its own.
     #[error(
-        "the node has stopped, because {0}.\nMore nodes than the valley can bear have lied, or have run on old or \
-         lost disks. This node may hold saved readings that the others lack, so it will not start on this data \
-         folder again. Keep the folder, and see \"If the log forks\" in docs/operating.md. The two seals are:\n{seals}",
+        "the node has stopped, because {0}.\nThis node may hold saved readings that the others lack, so it will not start on \
+         this data folder again. Keep the folder. If the valley has been restored without it, see \"A disk turns up\" in \
+         docs/restoring.md. Otherwise more nodes than the valley can bear have lied, or have run on old or lost disks: see \
+         \"If the log forks\" in docs/operating.md. The two seals are:\n{seals}",
         seals = serde_json::to_string(.0).unwrap_or_default()
     )]
     Fork(Box<Fork>),
@@ -101,7 +102,12 @@ pub enum Error {
 impl Error {
     /// Why the protocol could not go on.
     pub(crate) fn halt(error: io::Error) -> Self {
-        let last = |error: io::Error| error.downcast().map_or_else(Self::Disk, Self::OtherLog);
+        Self::of_protocol(error, Self::Disk)
+    }
+
+    /// The protocol's own reason, or what `other` makes of a failure of the disk.
+    pub(crate) fn of_protocol(error: io::Error, other: impl FnOnce(io::Error) -> Self) -> Self {
+        let last = |error: io::Error| error.downcast().map_or_else(other, Self::OtherLog);
         let rest = |error: io::Error| error.downcast().map_or_else(last, Self::Outdated);
         error.downcast().map_or_else(rest, |fork| Self::Fork(Box::new(fork)))
     }

@@ -59,7 +59,7 @@ impl Node {
             entropy: self.entropy,
         };
         let mut member = Member::start(identity, disk, self.clock.now())
-            .map_err(|error| error.downcast().map_or_else(Error::file(&self.config.data), Error::Outdated))?;
+            .map_err(|error| Error::of_protocol(error, Error::file(&self.config.data)))?;
         if is_rebooted == Some(true) {
             member.handle(self.clock.now(), Input::Rebooted);
         }

@@ -13,7 +13,7 @@ use tidewatch_protocol::epoch::Disk;
 use tidewatch_protocol::{Log, PIECE_ENTRIES, Recovered, RosterKeys, replay_journal};
 use tidewatch_store::{FolderDisk, Store};
 
-use crate::changes::after;
+use crate::changes::{after, in_folder};
 use crate::folder::{self, Note};
 
 const PREFIX: &str = "tidewatch-offer-2 ";
@@ -51,7 +51,7 @@ impl Offer {
         let Some(disk) = disk else { return Ok(empty) };
 
         let (mut store, mut records) = folder::open(node, disk)?;
-        let (mut changes, data) = (store.transitions()?, || node.config.data.display().to_string());
+        let (mut changes, data) = (in_folder(&mut store)?, || node.config.data.display().to_string());
         let roster = Arc::new(after(&node.roster, &changes).with_context(data)?);
         if store.frontier().size() >= roster.first_index() {
             let keys = RosterKeys::new(roster.clone(), node.secret.clone());

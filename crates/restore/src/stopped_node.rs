@@ -12,6 +12,8 @@ use tidewatch_proof::{Entry, Prefix, Roster, Seal};
 use tidewatch_protocol::{PIECE_ENTRIES, Recovered, logged_size};
 use tidewatch_store::{Owner, Store};
 
+use crate::changes::in_folder;
+
 /// A data folder that is read with no node running.
 pub struct StoppedNode {
     store: Store,
@@ -24,13 +26,14 @@ impl StoppedNode {
     pub fn open(config: &Path, mut roster: Arc<Roster>) -> anyhow::Result<Self> {
         let node = Node::load(config)?;
         ensure!(node.config.data.is_dir(), "its node has no data folder");
-        let (store, recovered) = Store::open(node.disk()?, Owner::with_keys(&roster, &node.secret.public()))?;
+        let (mut store, recovered) =
+            Store::open(node.disk()?, Owner::with_keys(&roster, &node.secret.public()))?;
         ensure!(
             matches!(&recovered, Recovered::Sound(records) if logged_size(records) <= store.reader().size()),
             "its node was not stopped cleanly, so its newest readings may be only in its journal. Start it, stop it with \
              SIGTERM once it has started, and copy again"
         );
-        for transition in store.transitions()?.iter().skip(roster.transitions().count()) {
+        for transition in in_folder(&mut store)?.iter().skip(roster.transitions().count()) {
             roster = Arc::new(
                 roster
                     .follow(transition)

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 
 use tidewatch_client::Reader;
-use tidewatch_proof::merkle::{self, Frontier};
-use tidewatch_proof::{Entry, Holding, Snapshot};
-use tidewatch_protocol::PIECE_ENTRIES;
+use tidewatch_proof::merkle::Frontier;
+use tidewatch_proof::{Holding, Snapshot};
 
 use super::looks::{Look, first_segments, holdings};
 use super::peers::Peers;
@@ -61,28 +60,11 @@ impl Beginning {
             };
             let start = segment.start.max(segment.end.saturating_sub(entries));
             for look in looks.iter().filter(|it| it.covers(&segment) && !snapshot.entries.is_empty()) {
-                if let Some(before) = tree_before(&look.remote, &prefix.tree, start).await {
+                if let Some(before) = look.remote.tree_within(&prefix.tree, start).await {
                     return Ok(Some(Self { before, snapshot }));
                 }
             }
         }
         Err("no archive of the roster gives a snapshot from there on that the nodes bear out")
     }
-}
-
-/// The part of `tree` before the piece that begins at `start`.
-async fn tree_before(remote: &Remote, tree: &Frontier, start: u64) -> Option<Frontier> {
-    let (entries, path) = remote.piece(tree, start / PIECE_ENTRIES).await.ok()?;
-    let (peak, leaves) = (tree.peak_around(start)?, Vec::from_iter(entries.iter().map(Entry::leaf)));
-    let inner = merkle::prefix_frontier(
-        start - peak.start,
-        &leaves,
-        &path,
-        peak.end - peak.start,
-        &tree.peak(&peak)?,
-    )?;
-    Frontier::at(start, |range| match range.start.checked_sub(peak.start) {
-        Some(within) => inner.peak(&(within..range.end - peak.start)),
-        None => tree.peak(&range),
-    })
 }

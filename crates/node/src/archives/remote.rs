@@ -70,6 +70,24 @@ impl Remote {
         answer.ok_or_else(|| format!("gives false entries from index {start} on"))
     }
 
+    /// The first `size` entries of `tree`, as a tree, by way of the piece that follows or holds their end.
+    pub(crate) async fn tree_within(&self, tree: &Frontier, size: u64) -> Option<Frontier> {
+        if size == tree.size() {
+            return Some(tree.clone());
+        }
+        let (start, (entries, path)) =
+            (size - size % PIECE_ENTRIES, self.piece(tree, size / PIECE_ENTRIES).await.ok()?);
+        let (peak, leaves) = (tree.peak_around(start)?, Vec::from_iter(entries.iter().map(Entry::leaf)));
+        let (length, root) = (peak.end - peak.start, tree.peak(&peak)?);
+        let inner = merkle::prefix_frontier(start - peak.start, &leaves, &path, length, &root)?;
+        let mut within = Frontier::at(start, |range| match range.start.checked_sub(peak.start) {
+            Some(offset) => inner.peak(&(offset..range.end - peak.start)),
+            None => tree.peak(&range),
+        })?;
+        within.extend(&leaves[..(size - start) as usize]);
+        Some(within)
+    }
+
     /// What it says are a piece's entries.
     pub(crate) async fn unproved_piece(&self, piece: u64) -> Option<Vec<Entry>> {
         Some(self.piece_among(piece, PIECE_ENTRIES).await.ok()??.0)

@@ -1,7 +1,8 @@
 //! Deciding what a node may do without.
 //!
 //! There is one rule for deleting entries: **enough archives have just signed that they hold that stretch, and each has just
-//! [served](super::checks) it.** A word given earlier counts for nothing, since an archive can lose its disk.
+//! [served](super::checks) it.** A word given earlier counts for nothing, since an archive can lose its disk. They serve it by
+//! the root of the very log that is to go.
 
 use std::hash::RandomState;
 use std::ops::Range;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{LogTime, Point, Retention, Roster};
 use tidewatch_protocol::PIECE_ENTRIES;
@@ -42,6 +44,8 @@ struct Keeper {
     skip: Skip,
     /// The entries of the logs that it has set [aside].
     asides: Vec<Range<u64>>,
+    /// Those of them that are not known to be of this log, and so stay for good.
+    strays: Vec<Range<u64>>,
     lots: RandomState,
     /// When a node last said that it holds the first unchecked entry, or else when this one started.
     offered_at: Instant,
@@ -52,7 +56,8 @@ pub(crate) async fn keep(api: Arc<Api>) {
     let (unchecked, folder) = (Unchecked::load(&api.data).await, api.data.clone());
     let asides = spawn_blocking(move || aside::list(&folder)).await.into_iter().flatten().flatten().collect();
     let (lots, offered_at) = (RandomState::new(), Instant::now());
-    let mut keeper = Keeper { api, unchecked, skip: Skip::default(), asides, lots, offered_at };
+    let mut keeper =
+        Keeper { api, unchecked, skip: Skip::default(), asides, strays: Vec::new(), lots, offered_at };
     keeper.report_waits();
     loop {
         let roster = keeper.api.archives.roster();
@@ -100,7 +105,7 @@ impl Keeper {
             // One that too few archives hold stays, and holds nothing up.
             if let Some(served) = self.check(&tree, indices.clone()).run(looks, copies).await {
                 if served == indices.end {
-                    self.remove_aside(indices).await;
+                    self.settle_aside(indices, &tree, looks).await;
                 }
                 return None;
             }
@@ -133,12 +138,28 @@ impl Keeper {
         peers.settled().clamp(start, leavers.first_held(start, self.offered_at.elapsed() >= STALL_LONG))
     }
 
-    async fn remove_aside(&mut self, indices: Range<u64>) {
+    /// Removes a log whose indices the archives have served from `tree`, if that begins with it.
+    async fn settle_aside(&mut self, indices: Range<u64>, tree: &Frontier, looks: &[Look]) {
+        let holders = looks.iter().filter(|it| it.covers(&indices));
+        let served = join_all(holders.map(|it| it.remote.tree_within(tree, indices.end))).await;
+        let Some(served) = served.into_iter().flatten().next() else { return };
         self.asides.retain(|it| *it != indices);
-        let folder = self.api.data.clone();
-        if let Ok(Err(error)) = spawn_blocking(move || aside::remove(&folder, &indices)).await {
+        let (folder, params) = (self.api.data.clone(), self.api.archives.roster().params());
+        let (data, own) = (folder.clone(), indices.clone());
+        if spawn_blocking(move || aside::tree(&data, &own, &params)).await.ok().flatten() != Some(served) {
+            warn!("{}", self.describe_stray(&indices));
+            self.strays.push(indices);
+        } else if let Ok(Err(error)) = spawn_blocking(move || aside::remove(&folder, &indices)).await {
             warn!("An old log that the archives have served cannot be removed: {error}");
         }
+    }
+
+    fn describe_stray(&self, indices: &Range<u64>) -> String {
+        format!(
+            "It keeps its old log in {}, which is damaged or has FORKED from the valley's, and may have the last copy of \
+             saved readings. Move that folder away.",
+            aside::path(&self.api.data, indices).display()
+        )
     }
 
     async fn approve_drop(&self, looks: &mut [Look], retention: &Retention) -> Option<Floor> {
@@ -181,7 +202,8 @@ impl Keeper {
             let path = aside::path(&self.api.data, indices);
             format!("It keeps its old log in {} until enough archives have served that.", path.display())
         });
-        *lock(&self.api.archives.progress) = wait.into_iter().chain(unchecked).chain(aside).collect();
+        let stray = self.strays.first().map(|indices| self.describe_stray(indices));
+        *lock(&self.api.archives.progress) = [wait, unchecked, aside, stray].into_iter().flatten().collect();
     }
 
     fn report(&self, looks: &[Look]) {

@@ -9,11 +9,13 @@ use tidewatch_proof::{
     epoch_of,
 };
 
+use super::closings::{contradicts, contradicts_at_a_glance};
+use super::learner::fork;
 use crate::machine::handover::Opening;
 use crate::wire::encode;
 use crate::wire::envelope::Subject;
 use crate::wire::vote::Certificate;
-use crate::{Changes, EpochStorage, Fork, Keys, STAGING_SLOTS};
+use crate::{Changes, EpochStorage, Fork, Keys, Log, STAGING_SLOTS};
 
 pub(super) type TextParts = Vec<(Vec<u8>, Vec<Hash>)>;
 
@@ -55,23 +57,37 @@ pub(super) enum Saved {
 
 impl Chain {
     /// Goes on from the disk's newest roster. If the `given` one is newer, the node walks there, since its journal may
-    /// hold entries that only a machine of their own epoch can log.
+    /// hold entries that only a machine of their own epoch can log. It fails unless the log fits all their closings.
     pub(super) fn recover(
         mut given: Arc<Roster>,
-        Changes { transitions, stagings }: Changes,
+        Changes { mut transitions, stagings }: Changes,
+        log: &mut dyn Log,
     ) -> io::Result<Self> {
         let root = |it: &Transition| it.closing.mark.seal.head.root;
+        let date = |it: &Transition| Change::from_text(&it.text).ok()?.restored_at;
+        // A restore may have undone a change that the node has saved and never logged. No vote of its rests on that.
+        let mut rivals = given.transitions().skip(transitions.len().saturating_sub(1)).peekable();
+        transitions.pop_if(|own| {
+            rivals.peek().is_some_and(|rival| root(own) != root(rival))
+                && rivals.any(|rival| date(rival) > date(own))
+                && (log.frontier().size() < own.closing.size() || contradicts(log, own))
+        });
+        drop(rivals);
         let parting =
             transitions.iter().zip(given.transitions()).find(|(own, rival)| root(own) != root(rival));
         if let Some((own, rival)) = parting {
             // Unless the disk has a later restore than the file, it is of a log that was lost.
-            let date = |it: &Transition| Change::from_text(&it.text).ok()?.restored_at;
             if transitions.iter().filter_map(date).max().unwrap_or(0) <= given.params().restored_at {
                 let [own, rival] = [own, rival].map(|it| it.closing.mark.seal.clone());
                 return Err(io::Error::other(Fork { own, rival }));
             }
             given = Arc::new(given.first());
         }
+        let mut known = transitions.iter().chain(given.transitions().skip(transitions.len()));
+        if let Some(lacked) = known.find(|it| contradicts(log, it)) {
+            return Err(fork(log, &lacked.closing.mark.seal));
+        }
+        drop(known);
         let later = (1..).zip(given.transitions()).skip(transitions.len());
         let supplied =
             BTreeMap::from_iter(later.map(|(epoch, transition)| (epoch, Arc::new(transition.clone()))));
@@ -114,6 +130,16 @@ impl Chain {
     /// The checked closing of the roster's epoch.
     pub(super) fn closing(&self) -> Option<&Closing> {
         self.end.as_ref().map(|end| &end.closing)
+    }
+
+    /// Fails if the log is not the one that this closing ends.
+    pub(super) fn check_end(&self, log: &dyn Log) -> io::Result<()> {
+        match &self.end {
+            Some(End { closing, text, .. }) if contradicts_at_a_glance(log, closing, text.as_ref()) => {
+                Err(fork(log, &closing.mark.seal))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The seal that ended the epoch before the roster's.

@@ -84,7 +84,7 @@ impl Learner {
         self.is_durable
     }
 
-    /// Whether its sealed log is at least as long as this seal's.
+    /// Whether its sealed log is at least as long as this seal's. [`closings`](super::closings) sees to it that it is the same log.
     pub(super) fn holds(&self, seal: &Seal) -> bool {
         self.log().frontier().size() > seal.head.size
             || self.log().seal().is_some_and(|own| own.head.size >= seal.head.size)
@@ -92,7 +92,11 @@ impl Learner {
 
     /// Copies the log up to a checked seal, unless it is past that. The tree only grows, so pieces in hand stay good.
     pub(super) fn aim(&mut self, seal: &Seal) {
-        let is_newer = self.log().seal().is_none_or(|own| own.head.round < seal.head.round);
+        // A restore may close the epoch in an earlier round than the last that has sealed this log.
+        let is_newer = self
+            .log()
+            .seal()
+            .is_none_or(|own| (own.head.size, own.head.round) < (seal.head.size, seal.head.round));
         if is_newer && self.log().frontier().size() <= seal.head.size && self.target.as_ref() != Some(seal) {
             self.pieces.retain(|start, piece| start + piece.entries.len() as u64 <= seal.head.size);
             self.target = Some(seal.clone());
@@ -170,7 +174,7 @@ pub(super) fn piece_end(start: u64) -> u64 {
 }
 
 /// The error for a seal whose log does not begin with this one.
-fn fork(log: &dyn Log, rival: &Seal) -> io::Error {
+pub(super) fn fork(log: &dyn Log, rival: &Seal) -> io::Error {
     match log.seal() {
         Some(own) => io::Error::other(Fork { own: own.clone(), rival: rival.clone() }),
         None => io::Error::other(OtherLog),

@@ -6,8 +6,10 @@
 //!
 //! At a closing, from its own log or from a peer, the node stops its machine, checkpoints all that it may have signed
 //! for, gets the change's text, and saves the transition. A power cut before that leaves it in the old epoch, with its journal.
+//! A log that [`contradicts`] a closing stops the node first.
 
 mod chain;
+mod closings;
 mod download;
 mod expiry;
 mod learner;
@@ -29,6 +31,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::{Entry, NodeId, NodePublic, Params, Roster, Round, SensorRecord, Terms, epoch_of};
 
 use self::chain::{Chain, Saved};
+pub use self::closings::contradicts;
 use self::download::Downloads;
 use self::expiry::Expiry;
 use self::learner::Learner;
@@ -181,9 +184,9 @@ impl Post<'_> {
 
 impl Member {
     /// Starts a node from what its disk holds.
-    pub fn start(identity: Identity, disk: Disk, now: Time) -> io::Result<Self> {
+    pub fn start(identity: Identity, mut disk: Disk, now: Time) -> io::Result<Self> {
         let Identity { roster, public, mut host, entropy } = identity;
-        let chain = Chain::recover(roster, disk.changes)?;
+        let chain = Chain::recover(roster, disk.changes, &mut *disk.storage)?;
         let mut rng = ChaCha8Rng::from_seed(blake3::derive_key("tidewatch/2/survey", &entropy));
         let learner = Learner::new(Legacy::new(disk.storage, disk.recovered), now)?;
         let mut member = Self {
@@ -353,7 +356,8 @@ impl Member {
             let has_concluded = seat.machine().conclude(now, &closing.mark.seal)?;
             seat.has_concluded = has_concluded;
         }
-        Ok(())
+        // The closing may be new, and a machine may have logged more from its journal.
+        self.with_log(|log| self.chain.check_end(log).err()).map_or(Ok(()), Err)
     }
 
     /// Keeps the chain's writes going. Returns whether the node has just left its epoch.
