@@ -63,6 +63,8 @@ pub(crate) struct Rows {
     pub(crate) are_of_file: bool,
     /// About how many rows that file has behind them, and 0 only at its end.
     pub(crate) to_come: u64,
+    /// Whether they are the last of a file or pipe that is read to its end, or are a broker's message.
+    pub(crate) ends_input: bool,
     /// Whether they are said to be old records.
     pub(crate) are_imported: bool,
 }

@@ -1,13 +1,19 @@
-//! What a gauge with a new spool would sign. It reads through the very same sources, and keeps nothing.
+//! What a gauge with a new spool would sign. It reads through the very same sources, into a spool in memory.
 
 use std::ops::ControlFlow;
 use std::pin::pin;
+use std::sync::Arc;
 
-use crate::decode::Row;
-use crate::delivery::{Delivery, Saved};
+use tidewatch_disk::MemoryDisk;
+use tidewatch_proof::{Reading, SensorId};
+
+use crate::delivery::Delivery;
 use crate::source::{Outlet, Start};
-use crate::spool::{Known, Rain, Verdict};
+use crate::spool::{Access, Held, Spool};
 use crate::{Declaration, Error, Notice, Sample, Source};
+
+/// The most deliveries that are stored at once, and the most entries that are shown at once.
+const BATCH: (usize, u64) = (256, 4096);
 
 /// Shows each reading until the source has ended, until `stop`, or until `show` has had enough.
 pub async fn dry_run(
@@ -19,39 +25,47 @@ pub async fn dry_run(
 ) -> Result<(), Error> {
     // A pipe or a port is read through a file.
     let scratch = tempfile::tempdir()?;
-    let saved = Saved { spool: rand::random(), ..Saved::default() };
+    let mut spool = Spool::open(Arc::new(MemoryDisk::new()), Access::Own, [0; 32], SensorId(0))?;
+    spool.learn(0)?;
+    spool.rain = declaration.rain();
     let (outlet, mut deliveries, _stops_when_dropped) = Outlet::new();
-    let (mut rain, terms) = (Rain::default(), declaration.rain());
-    tokio::spawn(source.run(Start { declaration, saved, folder: scratch.path().into() }, outlet));
-    let (mut stop, mut known) = (pin!(stop), Known::default());
-    loop {
-        let delivery = tokio::select! { () = &mut stop => None, delivery = deliveries.recv() => delivery };
-        match delivery {
-            None => return Ok(()),
-            Some(Delivery::Message(message)) => {
-                (message.stored)();
-                known.limit();
-                known.expect([&message.rows].into_iter());
-                for item in message.rows.with_losses() {
-                    let judged = rain.judge(item, &mut known, terms);
-                    judged
-                        .further
-                        .into_iter()
-                        .for_each(|(amount, why)| tell(Notice::skipped_row(&amount, why)));
-                    judged.notices.into_iter().for_each(&mut tell);
-                    let new = judged.verdict.as_ref().and_then(Verdict::new_values);
-                    if let Some(Row { sample, doubt: Some(why), .. }) = new {
-                        tell(Notice::Doubted(sample.time(), why.clone()));
-                    }
-                    if new.is_some_and(|row| show(row.sample.clone()).is_break()) {
-                        return Ok(());
-                    }
-                }
-                message.rows.skipped.into_iter().for_each(&mut tell);
+    tokio::spawn(
+        source.run(Start { declaration, saved: spool.saved(), folder: scratch.path().into() }, outlet),
+    );
+    let (mut stop, mut batch) = (pin!(stop), Vec::new());
+    while tokio::select! { () = &mut stop => 0, count = deliveries.recv_many(&mut batch, BATCH.0) => count }
+        > 0
+    {
+        for delivery in &mut batch {
+            if let Delivery::Message(message) = delivery {
+                message.rows.kept.clear();
             }
-            Some(Delivery::Notice(notice)) => tell(notice),
-            Some(Delivery::Failed(why) | Delivery::Refused(why)) => return Err(Error::Source(why)),
-            Some(Delivery::Opened { .. } | Delivery::Closed) => {}
+        }
+        spool.take(&batch)?;
+        let is_of_rows = |notice: &Notice| !matches!(notice, Notice::Kept(_) | Notice::NotKept(_));
+        spool.notices.drain(..).filter(is_of_rows).for_each(&mut tell);
+        while let some @ [_, ..] = &spool.hand_out(BATCH.1, false)?[..] {
+            for held in some {
+                spool.settle(held);
+                let Held::Reading { sample, .. } = held else { continue };
+                let measurements =
+                    sample.measurements.iter().copied().filter(|it| *it != Reading::IMPORT).collect();
+                if show(Sample { measurements, ..*sample }).is_break() {
+                    return Ok(());
+                }
+            }
+        }
+        for delivery in batch.drain(..) {
+            match delivery {
+                Delivery::Message(message) => {
+                    (message.stored)();
+                    message.rows.skipped.into_iter().for_each(&mut tell);
+                }
+                Delivery::Notice(notice) => tell(notice),
+                Delivery::Failed(why) | Delivery::Refused(why) => return Err(Error::Source(why)),
+                Delivery::Opened { .. } | Delivery::Closed => {}
+            }
         }
     }
+    Ok(())
 }

@@ -9,7 +9,7 @@ use serde_json_path::PathElement;
 use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
-use super::declaration::{Declaration, Format};
+use super::declaration::{Declaration, Format, Test};
 use super::field::{Field, Role, Selector};
 use super::json_around::Heads;
 use super::json_members::{check_names, is_read, items};
@@ -152,7 +152,8 @@ fn cells(
     } else {
         declared_cells(declaration, &name.into(), &row, around, heads)?
     };
-    pass.frame = (cells.len() == 1 && pass.has_amounts()).then(|| sent_again::in_json(&row)).flatten();
+    let has_frames = pass.has_amounts() || declaration.conditions.iter().any(|it| it.test == Test::Frame);
+    pass.frame = (cells.len() == 1 && has_frames).then(|| sent_again::in_json(&row)).flatten();
     Ok((cells, names))
 }
 

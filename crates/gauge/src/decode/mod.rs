@@ -54,7 +54,7 @@ pub(crate) use self::declaration::RainTerms;
 pub use self::declaration::{Changes, Dating, Declaration};
 pub use self::frame::{Frame, LINE_BYTES_MAX, RECORD_BYTES_MAX};
 pub use self::outcome::{BadInput, Decoded, Row, Sample, SetAside};
-pub(crate) use self::outcome::{Lost, Missing};
+pub(crate) use self::outcome::{Lost, Missing, Refusal};
 pub(crate) use self::oversize::Oversize;
 use self::section::Section;
 pub use self::state::STATE_BYTES_MAX;
@@ -177,8 +177,7 @@ impl Decoder {
             self.mind_instrument();
         }
         if self.subscription != 0 && self.state.added.stations.0 != self.subscription {
-            self.state.added.stations = (self.subscription, Default::default());
-            (self.state.added.preamble, self.state.added.constants) = Default::default();
+            self.state.forget_instrument(self.subscription);
         }
         self.state.added.preamble.mind(&self.declaration);
         let decoded = Decoded::default();
@@ -262,7 +261,7 @@ impl Pass<'_> {
         let why = wrong_encoding(declared, bytes);
         let is_other = why.is_some();
         if let Some(why) = why {
-            self.decoded.refuse(SetAside::whole(why, bytes, self.record.now_ms));
+            self.decoded.refuse(SetAside::whole(why, bytes, self.record.now_ms), bytes);
         }
         // A header must not be lost if the rows under it will be read.
         if !is_other || marked.is_ascii_compatible() && declared.is_ascii_compatible() {
@@ -398,7 +397,7 @@ impl Pass<'_> {
 
     /// Sets aside text of which no row can be made.
     fn refuse(&mut self, why: BadInput, text: &str) {
-        self.decoded.refuse(SetAside::whole(why, text.as_bytes(), self.record.now_ms));
+        self.decoded.refuse(SetAside::whole(why, text.as_bytes(), self.record.now_ms), text.as_bytes());
     }
 }
 

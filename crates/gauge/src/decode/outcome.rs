@@ -4,7 +4,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Kind, Measurement};
 
-use super::LINE_BYTES_MAX;
+use super::{LINE_BYTES_MAX, digest};
 
 /// A reading that has no number yet.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ pub struct Decoded {
     pub(crate) losses: Vec<Lost>,
 }
 
-/// A place among rows where rain, or a doubted value of any kind, may be missing.
+/// A place among rows where rain may be missing, or where a record was refused.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Lost {
     /// How many rows come before it.
@@ -58,8 +58,8 @@ pub(crate) enum Missing {
     Value,
     /// No total does.
     Rain,
-    /// A value is skipped that may be this station's after all.
-    Doubted,
+    /// A value is set aside, or a record that may have had one.
+    Refused(Refusal),
     /// A counter's row has been counted before, and so has any loss just before it.
     Repeat,
     /// The same, to judge by its date, which is before the counter's last. It has this step from the row of that time, if
@@ -67,16 +67,34 @@ pub(crate) enum Missing {
     Old(Option<(u64, Measurement)>),
 }
 
+/// What the spool needs for the doubt that follows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Refusal {
+    /// `None` if the record may have had any.
+    pub(crate) kind: Option<Kind>,
+    /// Whether only its number is at fault, and nothing speaks of another instrument.
+    pub(crate) is_own: bool,
+    /// By this it is known if it comes again. It is `None` if the bytes are not at hand.
+    pub(crate) digest: Option<u32>,
+}
+
+impl Refusal {
+    pub(crate) fn of(kind: Option<Kind>, is_own: bool, parts: &[&[u8]]) -> Self {
+        let name = kind.map(|kind| kind.0);
+        Self { kind, is_own, digest: Some(digest(&[parts, &[name.as_slice()]].concat()) as u32) }
+    }
+}
+
 impl Decoded {
     /// Of bytes that are set aside whole.
     pub(crate) fn refused(why: BadInput, bytes: &[u8], now_ms: u64) -> Self {
         let mut decoded = Self::default();
-        decoded.refuse(SetAside::whole(why, bytes, now_ms));
+        decoded.refuse(SetAside::whole(why, bytes, now_ms), bytes);
         decoded
     }
 
-    /// Sets something aside, and counts it as a loss if it may have been a row.
-    pub(super) fn refuse(&mut self, it: SetAside) {
+    /// Sets these bytes aside, and counts them as a loss if they may have been a row.
+    pub(super) fn refuse(&mut self, it: SetAside, bytes: &[u8]) {
         let may_be_row = match it.why {
             BadInput::Value(..) | BadInput::Count(0) | BadInput::OtherTopic | BadInput::Header(_) => false,
             BadInput::Damaged | BadInput::TooLong => true,
@@ -85,10 +103,21 @@ impl Decoded {
         if may_be_row {
             self.lose(Kind::RAIN, None, Missing::Value);
         }
+        // A message that equals the last one has no value that the log lacks.
+        if may_be_row && !matches!(it.why, BadInput::RetainedAgain) {
+            let refusal = Refusal::of(None, false, &[bytes]);
+            let is_at_hand = !matches!(it.why, BadInput::Damaged | BadInput::TooLong);
+            self.doubt(None, Refusal { digest: refusal.digest.filter(|_| is_at_hand), ..refusal });
+        }
         self.set_aside.push(it);
     }
 
-    /// Notes that a value of this kind is missing here.
+    /// Notes that something is refused here which may have had the flood.
+    pub(super) fn doubt(&mut self, time_ms: Option<u64>, refusal: Refusal) {
+        self.losses.push(Lost { after: self.rows.len(), time_ms, what: Missing::Refused(refusal) });
+    }
+
+    /// Notes that a value of this kind is missing here. The next level replaces a lost one, but a sum lacks lost rain.
     pub(super) fn lose(&mut self, kind: Kind, time_ms: Option<u64>, what: Missing) {
         if kind == Kind::RAIN {
             self.losses.push(Lost { after: self.rows.len(), time_ms, what });

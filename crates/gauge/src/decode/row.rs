@@ -10,13 +10,13 @@ use super::field::ONE_OF_A_KIND;
 use super::field::Role;
 use super::name::Name;
 use super::number::{is_nan, not_a_number, number, ungrouped, with_point};
-use super::sent_again::Sending;
+use super::sent_again::{OUT_OF_TURN, Sending, with_session};
 use super::station::Signs;
 use super::time::offset_in;
 use super::totals::Total;
 use super::unit::Unit;
 use super::value::{failure_code, with_unit};
-use super::{BadInput, Decoded, Missing, Pass, Row, Sample, SetAside, digest};
+use super::{BadInput, Decoded, Missing, Pass, Refusal, Row, Sample, SetAside, digest};
 
 /// One field of a row.
 pub(super) struct Cell<'a> {
@@ -53,6 +53,25 @@ pub(super) enum Origin<'a> {
     Made(Box<str>),
 }
 
+impl Origin<'_> {
+    fn text(&self) -> Cow<'_, str> {
+        match self {
+            Self::Replayable(line) => (*line).into(),
+            Self::Other(row) => row.to_string().into(),
+            Self::Made(row) => (&**row).into(),
+        }
+    }
+}
+
+/// Why a value is set aside.
+enum Fault {
+    /// It may be another instrument's, whose dates say nothing of this one's.
+    Instrument(String),
+    Number(String),
+    /// It is a counter's total that gives no step. The counter has noted what rain that loses.
+    Step(String),
+}
+
 /// This gauge's values in a row, and the row's own time.
 pub(super) struct Dated<'a> {
     pub(super) time_ms: Option<u64>,
@@ -76,7 +95,7 @@ impl Pass<'_> {
             cells.into_iter().partition(|cell| cell.role.kind().is_some());
         let mut names = self.take_names();
         let has_rain = values.iter().any(|cell| cell.role == Role::Value(Kind::RAIN));
-        let found = self.frame.take().filter(|_| has_rain);
+        let found = self.frame.take();
         let had_values = !values.is_empty();
         let is_wanted = self.is_wanted(None, &others);
         let (mut values, passed): (Vec<_>, Vec<_>) =
@@ -93,7 +112,9 @@ impl Pass<'_> {
             Ok(time_ms) => {
                 self.has_dated |= time_ms.is_some();
                 values.shrink_to_fit();
-                let frame = self.text_for(Test::Frame, &others).or(found);
+                let declared =
+                    self.text_for(Test::Frame, &others).map(|it| with_session(it, found.as_deref()));
+                let frame = declared.or(found.filter(|_| has_rain && self.has_amounts()));
                 Some(Dated { time_ms, values, origin, names, frame })
             }
             Err(why) => {
@@ -148,17 +169,29 @@ impl Pass<'_> {
         }
         let first = row.values.iter().find(|cell| !cell.text.is_empty()).and_then(|cell| cell.role.kind());
         let signs = first.map_or(Signs::Own, |kind| self.signs(kind, &row.names, row.time_ms));
+        let signs = match (signs, &sending) {
+            (Signs::Own, Sending::OutOfTurn) => Signs::Field(OUT_OF_TURN.into()),
+            (signs, _) => signs,
+        };
         let (mut measurements, mut faults, mut is_explained) = (Vec::new(), Vec::new(), false);
         for cell in &row.values {
             let Some(kind) = cell.role.kind() else { continue };
             let is_alone = row.values.iter().filter(|it| it.role == cell.role).nth(1).is_none();
-            let measurement =
-                if is_alone { self.measurement(kind, cell, row, &signs) } else { Err(ONE_OF_A_KIND.into()) };
+            let measurement = match is_alone {
+                true => self.measurement(kind, cell, row, &signs),
+                false => Err(Fault::Instrument(ONE_OF_A_KIND.into())),
+            };
             match measurement {
                 Ok(Some(measurement)) => measurements.push(measurement),
                 Ok(None) => is_explained |= self.declaration.expects_no_value(kind),
-                Err(why) => {
+                Err(fault) => {
                     self.decoded.lose(kind, row.time_ms, Missing::Value);
+                    if !matches!(fault, Fault::Step(_)) {
+                        let parts = [&row.time_ms.unwrap_or(0).to_le_bytes(), cell.text.as_bytes()];
+                        let refusal = Refusal::of(Some(kind), matches!(fault, Fault::Number(_)), &parts);
+                        self.decoded.doubt(row.time_ms, refusal);
+                    }
+                    let (Fault::Instrument(why) | Fault::Number(why) | Fault::Step(why)) = fault;
                     faults.push(BadInput::Value(kind, why));
                 }
             }
@@ -195,7 +228,7 @@ impl Pass<'_> {
         cell: &Cell<'_>,
         row: &Dated<'_>,
         signs: &Signs,
-    ) -> Result<Option<Measurement>, String> {
+    ) -> Result<Option<Measurement>, Fault> {
         let (rule, time_ms) = (self.declaration.rule(kind), row.time_ms);
         let (text, unit) =
             with_unit(&cell.text, kind).map_or((&*cell.text, None), |(text, unit)| (text, Some(unit)));
@@ -210,8 +243,41 @@ impl Pass<'_> {
             return Ok(None);
         }
         if kind == Kind::RAIN && self.declaration.lacks_period(time_ms.is_some()) {
-            return Err(NO_PERIOD.into());
+            return Err(Fault::Number(NO_PERIOD.into()));
         }
+        self.check_units(kind, cell, unit, row).map_err(Fault::Instrument)?;
+        let no_number = || Fault::Number(not_a_number(&cell.text));
+        let raw = Measurement::from_decimal(kind, &text).map_err(|_| no_number())?;
+        self.check_station(kind, &row.names, signs).map_err(Fault::Instrument)?;
+        let is_code = raw.is_failure_code() && !self.declaration.is_genuine(kind, &text);
+        // A counter passes through every number, and is judged by its last.
+        if is_code && !(rule.counter && raw.value > 0) {
+            return Err(Fault::Number(failure_code(raw)));
+        }
+        if rule.keeps_digits(kind) {
+            return rule.check_range(raw).map(Some).map_err(Fault::Number);
+        }
+        let value = number(&text).ok_or_else(no_number)?;
+        if !rule.counter {
+            return rule.convert(kind, value).map(Some).map_err(Fault::Number);
+        }
+        if raw.value < 0 || rule.wraps_at.is_some_and(|size| value >= size.0) {
+            return Err(Fault::Number(format!("the counter cannot stand at {}", quoted(&cell.text))));
+        }
+        // A total that was summed in binary may be 0.30000000000000004, and then 0.3.
+        let total = Total { kind, value: value.round_dp(9), code: is_code.then_some(raw), time_ms };
+        self.count(total).map_err(Fault::Step)
+    }
+
+    /// Refuses a value for which the input names another unit. `unit` is the one behind its number.
+    fn check_units(
+        &mut self,
+        kind: Kind,
+        cell: &Cell<'_>,
+        unit: Option<&str>,
+        row: &Dated<'_>,
+    ) -> Result<(), String> {
+        let rule = self.declaration.rule(kind);
         let stated = [cell.unit, unit, cell.unit_field].into_iter().flatten();
         let has_known = rule.unit.is_some() && stated.clone().any(|unit| Unit::leading(unit, kind).is_some());
         let declared = rule.unit.map_or(0, |unit| digest(&[unit.name().as_bytes()]) as u16);
@@ -233,26 +299,7 @@ impl Pass<'_> {
                 row.values.iter().filter_map(|it| it.role.kind()),
             )?;
         }
-        let raw = Measurement::from_decimal(kind, &text).map_err(|_| not_a_number(&cell.text))?;
-        self.check_station(kind, &row.names, time_ms)?;
-        self.check_signs(kind, signs, time_ms)?;
-        let is_code = raw.is_failure_code() && !self.declaration.is_genuine(kind, &text);
-        // A counter passes through every number, and is judged by its last.
-        if is_code && !(rule.counter && raw.value > 0) {
-            return Err(failure_code(raw));
-        }
-        if rule.keeps_digits(kind) {
-            return rule.check_range(raw).map(Some);
-        }
-        let value = number(&text).ok_or_else(|| not_a_number(&cell.text))?;
-        if !rule.counter {
-            return rule.convert(kind, value).map(Some);
-        }
-        if raw.value < 0 || rule.wraps_at.is_some_and(|size| value >= size.0) {
-            return Err(format!("the counter cannot stand at {}", quoted(&cell.text)));
-        }
-        // A total that was summed in binary may be 0.30000000000000004, and then 0.3.
-        self.count(Total { kind, value: value.round_dp(9), code: is_code.then_some(raw), time_ms })
+        Ok(())
     }
 
     /// A message on a topic of rain is lost rain if all of it is set aside, whatever it says.
@@ -269,13 +316,17 @@ impl Pass<'_> {
 
     /// Names each fault, and keeps the row once.
     pub(super) fn set_aside(&mut self, faults: Vec<BadInput>, origin: Origin<'_>) {
-        let now_ms = self.record.now_ms;
-        let set_aside = faults.into_iter().enumerate().map(|(nth, why)| match &origin {
-            _ if nth > 0 => SetAside { why, kept: String::new() },
-            Origin::Replayable(line) => SetAside::replayable(why, line, now_ms),
-            Origin::Other(row) => SetAside::whole(why, row.to_string().as_bytes(), now_ms),
-            Origin::Made(row) => SetAside::whole(why, row.as_bytes(), now_ms),
-        });
-        set_aside.for_each(|it| self.decoded.refuse(it));
+        if faults.is_empty() {
+            return;
+        }
+        let (now_ms, text) = (self.record.now_ms, origin.text());
+        for (nth, why) in faults.into_iter().enumerate() {
+            let it = match origin {
+                _ if nth > 0 => SetAside { why, kept: String::new() },
+                Origin::Replayable(line) => SetAside::replayable(why, line, now_ms),
+                Origin::Other(_) | Origin::Made(_) => SetAside::whole(why, text.as_bytes(), now_ms),
+            };
+            self.decoded.refuse(it, text.as_bytes());
+        }
     }
 }

@@ -13,7 +13,7 @@ use super::field::{Role, Selector};
 use super::json_members::items;
 use super::number::is_nan;
 use super::row::{Cell, Dated, Origin};
-use super::{BadInput, Missing, Pass, digest};
+use super::{BadInput, Missing, Pass, Refusal, digest};
 
 /// Times below this count from now, and not from 1970.
 const RELATIVE_S_MAX: f64 = (1u64 << 28) as f64;
@@ -90,15 +90,17 @@ pub(super) fn read(pass: &mut Pass<'_>, pack: &RawValue) {
             }
             Err(why) => {
                 refuse(pass, BadInput::Senml(why), record);
-                // Its name shows that it is no rain.
-                pass.decoded.losses.clear();
             }
         }
     }
+    // Their names show that they are no rain. Nor are they this gauge's values under new names, if the pack has some.
+    pass.decoded.losses.retain(|lost| taken.is_empty() && matches!(lost.what, Missing::Refused(_)));
     let mut moments = BTreeMap::<_, Vec<_>>::new();
     for (kind, record) in taken {
         if let Err(why) = check_instrument(pass, kind, &record.name, &names[&kind]) {
             pass.decoded.lose(kind, None, Missing::Value);
+            let kept = Kept(vec![record]).to_string();
+            pass.decoded.doubt(None, Refusal::of(Some(kind), false, &[kept.as_bytes()]));
             refuse(pass, BadInput::Value(kind, why), record);
             continue;
         }

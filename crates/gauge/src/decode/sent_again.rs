@@ -24,6 +24,8 @@ const SESSIONS: [&str; 2] = ["sessionkeyid", "devaddr"];
 /// How far below a row they are looked for.
 const DEPTH_MAX: usize = 3;
 
+pub(super) const OUT_OF_TURN: &str = "its frame number is below the last ones, so it may be an old message";
+
 /// A row that has been signed. All but its count and its time are hashes.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct Seen {
@@ -41,6 +43,8 @@ pub(super) struct Seen {
 /// What a row's frame number shows.
 pub(super) enum Sending {
     Again,
+    /// It is an old frame, or one of a sender that has taken the last one's place.
+    OutOfTurn,
     /// It is none of the frames before it.
     New(Seen),
     /// Only its time can tell.
@@ -55,7 +59,7 @@ impl Pass<'_> {
     }
 
     pub(super) fn sending(
-        &self,
+        &mut self,
         frame: &str,
         values: &[(Option<Kind>, &str)],
         time_ms: Option<u64>,
@@ -69,6 +73,10 @@ impl Pass<'_> {
             time_s: (time_ms.unwrap_or(self.record.now_ms) / 1000) as u32,
             is_stuck: false,
         };
+        // Frames that an earlier release has noted without their session are taken for this one's.
+        if let Some((_, session)) = frame.split_once(" @") {
+            self.state.added.frames.iter_mut().for_each(|it| it.adopt(session));
+        }
         let frames = &self.state.added.frames;
         let Some(place) = frames.iter().position(|it| it.is_frame_of(&own)) else {
             return self.unremembered(own, frame);
@@ -107,7 +115,7 @@ impl Pass<'_> {
         }
         let is_out_of_turn = own.time_s >= newest.time_s && self.periods_between(newest, &own) <= 1;
         if self.declaration.rain().period_ms.is_some() && is_out_of_turn && own.count > Some(JOIN_FRAMES) {
-            return Sending::Again;
+            return Sending::OutOfTurn;
         }
         Sending::New(own)
     }
@@ -134,6 +142,14 @@ impl Seen {
     fn is_of_session(&self, session: &str) -> bool {
         self.count
             .is_some_and(|count| digest(&[format!("{count} @{session}").as_bytes()]) as u32 == self.number)
+    }
+
+    fn adopt(&mut self, session: &str) {
+        if let Some(count) =
+            self.count.filter(|it| digest(&[it.to_string().as_bytes()]) as u32 == self.number)
+        {
+            self.number = digest(&[format!("{count} @{session}").as_bytes()]) as u32;
+        }
     }
 
     fn is_frame_of(&self, other: &Self) -> bool {
@@ -163,6 +179,14 @@ pub(super) fn in_json(row: &Value) -> Option<String> {
     let zero = || row.pointer("/uplink_message/session_key_id").map(|_| "0".into());
     let number = member(row, &NUMBERS, 0).or_else(zero)?;
     Some(format!("{number} @{}", member(row, &SESSIONS, 0).unwrap_or_default()))
+}
+
+/// A declared frame number with the session of the one that was `found`.
+pub(super) fn with_session(number: String, found: Option<&str>) -> String {
+    match found.and_then(|it| it.split_once(" @")).filter(|it| !it.1.is_empty()) {
+        Some((_, session)) => format!("{number} @{session}"),
+        None => number,
+    }
 }
 
 /// The text of the nearest member with one of these names.

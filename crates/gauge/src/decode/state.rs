@@ -138,6 +138,17 @@ impl State {
         self.added.histories = other.added.histories;
     }
 
+    /// The owner has named another source, so nothing holds that was learned of the last.
+    pub(super) fn forget_instrument(&mut self, subscription: u32) {
+        let added = &mut self.added;
+        if added.stations.0 != 0 {
+            added.frames.clear();
+            self.instruments.clear();
+        }
+        added.stations = (subscription, Vec::new());
+        (added.preamble, added.constants, added.series) = Default::default();
+    }
+
     pub(super) fn begin(&mut self) {
         self.lines_skipped = 0;
         self.is_after_return = false;

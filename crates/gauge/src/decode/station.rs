@@ -1,15 +1,15 @@
 //! Keeps a gauge to one station, by all that its input may call that.
 //!
 //! A row that may be another station's must hide no flood if it is the gauge's own,
-//! and give no all-clear if it is not. So it always has a gap signed, and what can be signed of it stands between two.
+//! and give no all-clear if it is not. So the spool's doubt follows it, whether it is signed or refused.
 
 use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
+use super::Pass;
 use super::declaration::Test;
 use super::name::{Name, TOPIC, hash};
 use super::preamble::Standing;
-use super::{Lost, Missing, Pass};
 
 /// So many names are remembered, for all kinds together.
 const NAMES_MAX: usize = 32;
@@ -56,46 +56,29 @@ impl Pass<'_> {
         added.constants.check(kind, names, time_ms).err().map_or(Signs::Own, Signs::Field)
     }
 
-    /// Refuses a value that these signs rule out. No gap can take back another station's rain, or its total's step.
-    pub(super) fn check_signs(
-        &mut self,
-        kind: Kind,
-        signs: &Signs,
-        time_ms: Option<u64>,
-    ) -> Result<(), String> {
+    /// Refuses a value that these signs or names rule out. No gap can take back another station's rain, or its total's step.
+    pub(super) fn check_station(&mut self, kind: Kind, names: &[Name], signs: &Signs) -> Result<(), String> {
+        self.check_names(kind, names)?;
         match signs {
             Signs::Field(why) if kind == Kind::RAIN || self.declaration.rule(kind).counter => {
-                self.skip_in_doubt(why.clone(), time_ms)
+                Err(why.clone())
             }
             Signs::Own | Signs::Field(_) => Ok(()),
-            Signs::Other(why) => self.skip_in_doubt(why.clone(), time_ms),
+            Signs::Other(why) => Err(why.clone()),
         }
     }
 
-    fn skip_in_doubt(&mut self, why: String, time_ms: Option<u64>) -> Result<(), String> {
-        self.decoded.losses.push(Lost { after: self.decoded.rows.len(), time_ms, what: Missing::Doubted });
-        Err(why)
-    }
-
     /// Refuses a kind from another station than the declared one, or else than its first. That may be a replaced logger.
-    pub(super) fn check_station(
-        &mut self,
-        kind: Kind,
-        names: &[Name],
-        time_ms: Option<u64>,
-    ) -> Result<(), String> {
+    fn check_names(&mut self, kind: Kind, names: &[Name]) -> Result<(), String> {
         let declared = &self.declaration.station;
         if !declared.texts.0.is_empty() {
             let is_listed = names.iter().any(|name| declared.has(&name.text));
             return match names.iter().find(|name| name.is_sure).filter(|_| !is_listed) {
-                Some(name) => {
-                    let why = format!(
-                        "{} is not the declared `station`: add a new logger's name there, or pass over other \
+                Some(name) => Err(format!(
+                    "{} is not the declared `station`: add a new logger's name there, or pass over other \
                          stations with `only`",
-                        quoted(&name.text)
-                    );
-                    self.skip_in_doubt(why, time_ms)
-                }
+                    quoted(&name.text)
+                )),
                 None => Ok(()),
             };
         }
@@ -107,12 +90,11 @@ impl Pass<'_> {
             match known.iter().find(|it| it.0 == key) {
                 None if known.len() < NAMES_MAX => known.push((key, own)),
                 Some(&(_, first)) if first != own => {
-                    let why = format!(
+                    return Err(format!(
                         "it has come under another name before, so {} may be another station's: declare the \
                          name or names to take as `station`",
                         quoted(&name.text)
-                    );
-                    return self.skip_in_doubt(why, time_ms);
+                    ));
                 }
                 _ => {}
             }

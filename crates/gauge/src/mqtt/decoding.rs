@@ -42,7 +42,7 @@ impl Decoding {
             is_retained: message.is_retained || message.is_old || self.retention.is_retained(topic),
             ..Record::line(&message.payload, arrival.time_ms)
         };
-        let mut rows = Rows::default();
+        let mut rows = Rows { ends_input: true, ..Rows::default() };
         let place = || format!("a message on {:.200}", name.escape_debug().to_string());
         if message.is_old {
             if self.retention.hear_old(topic, digest) {

@@ -136,6 +136,7 @@ impl Lines {
     /// Says what is wrong with the input as a whole, after its last record.
     pub(super) fn end(&self, rows: &mut Rows) {
         rows.add(|| "a part of the input".into(), self.decoder.end());
+        rows.ends_input = true;
     }
 
     /// That of the next record. Some loggers write its newline only together with the line that follows.

@@ -178,16 +178,6 @@ impl Known {
         }
     }
 
-    /// With no pages to read, a dry run remembers a million times.
-    pub(crate) fn limit(&mut self) {
-        while self.values.len() > 1_000_000
-            && let Some((time, _)) = self.values.pop_first()
-        {
-            self.rain.remove(&time);
-            self.wet.remove(&time);
-        }
-    }
-
     fn note(&mut self, rows: &[Stored]) {
         rows.iter().filter(|row| row.date().is_some()).for_each(|row| self.note_values(&row.0.sample));
     }

@@ -42,8 +42,6 @@ pub(crate) struct Judged {
     pub(crate) verdict: Option<Verdict>,
     /// Those values, whose time has its own already, and why they are set aside.
     pub(crate) further: Option<(Sample, BadInput)>,
-    /// Whether a value is skipped that may be this station's after all.
-    pub(crate) skips_in_doubt: bool,
     pub(crate) notices: Vec<Notice>,
 }
 
@@ -55,9 +53,8 @@ impl Rain {
             // A second value for one time is all but surely another station's. If it is not, the next row has the flood.
             Ok(row @ Row { doubt: Some(why), .. }) if !known.conflicts(row).is_empty() => {
                 let further = Some((row.sample.clone(), BadInput::Form(why.clone())));
-                return Judged { further, skips_in_doubt: true, ..judged };
+                return Judged { further, ..judged };
             }
-            Err(Lost { what: Missing::Doubted, .. }) => return Judged { skips_in_doubt: true, ..judged },
             Ok(row) => row.clone(),
             Err(&Lost { what: Missing::Old(step), time_ms: Some(time_ms), .. })
                 if known.is_misdated(time_ms, step) =>
@@ -161,6 +158,7 @@ impl Rain {
                 self.move_to(time_ms);
                 false
             }
+            Err(Lost { what: Missing::Refused(_), .. }) => false,
             Err(lost) => (lost.what == Missing::Rain || !holds_lost) && self.lose(lost.time_ms),
         }
     }

@@ -18,6 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Reading, SensorId};
 
 use super::blob::{Blob, PADDING, Walk};
+use super::doubt::Doubt;
 use super::given::Given;
 use super::is_full;
 use super::mirror::{Draft, Mirror, ROOT_BYTES};
@@ -102,6 +103,7 @@ pub(super) struct Hot {
     pub(super) first_steps: Vec<u64>,
     /// Whether the log may have later rain than the totals from which those were counted.
     pub(super) are_steps_stale: bool,
+    pub(super) doubt: Doubt,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -7,14 +7,16 @@ use jiff::Timestamp;
 use tidewatch_client::Signing;
 
 use super::dated::{Known, Verdict};
+use super::doubt::Scene;
 use super::mirror::Mirror;
 use super::misdated::spread;
 use super::old_records::{FAR_BACK_MS, Suspect};
+use super::rain::Rain;
 use super::rows::Stored;
 use super::state::State;
-use super::{NUMBERED_MAX, Rain, SLACK_PAGES, Spool, is_full};
-use crate::decode::{BadInput, Row, Sample};
-use crate::delivery::{Delivery, Progress, Saved};
+use super::{NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
+use crate::decode::{BadInput, Lost, Missing, Refusal, Row, Sample};
+use crate::delivery::{Delivery, Progress, Rows, Saved};
 use crate::source::{boot, input_id};
 use crate::{Notice, now_ms};
 
@@ -24,7 +26,7 @@ const WAITING_MAX: u64 = 2_000_000;
 const CURSORS_MAX: usize = 128;
 
 const HAS_WAITED: Notice = Notice::Misleading("rows without times came while the gauge was away or held up");
-const MAY_BE_OWN: Notice = Notice::Misleading("a skipped row may be this station's after all");
+const MAY_HIDE_FLOOD: Notice = Notice::Misleading("what is skipped may have been a flood");
 
 /// What comes of some deliveries beside the state, and holds only if that is committed.
 #[derive(Default)]
@@ -34,6 +36,9 @@ struct Batch {
     newest: Option<(u64, u64)>,
     has_stepped: bool,
     suspects: Vec<Suspect>,
+    /// The first row that came again, and the first that is forgotten.
+    repeat: Option<Timestamp>,
+    forgotten: Option<Timestamp>,
     refused: String,
     notices: Vec<Notice>,
 }
@@ -69,7 +74,6 @@ impl Spool {
         next.note_ahead(newest, now_ms);
         let mut known = Known::about(rows, self.rain, &next, &self.mirror, now_ms);
         let mut batch = Batch { now_ms, boot: input_id(boot()), newest, has_stepped, ..Batch::default() };
-        let (mut repeat, mut forgotten) = (None, None);
         for delivery in deliveries {
             self.note_input(&mut next, delivery, &mut batch.notices);
             let Some(message) = delivery.message() else { continue };
@@ -81,41 +85,7 @@ impl Spool {
             }
             batch.notices.extend(is_late.then_some(HAS_WAITED));
             batch.refused += &message.rows.kept;
-            let mut has_skipped = false;
-            for item in message.rows.with_losses() {
-                // A gap among old records would put the present in doubt, so none is held against the rain before it.
-                let rain = if message.rows.are_imported { &mut Rain::default() } else { &mut next.hot.rain };
-                let judged = rain.judge(item, &mut known, self.rain);
-                if judged.has_gap {
-                    next.push(Stored::GAP);
-                }
-                judged.further.into_iter().for_each(|(values, why)| batch.refuse(&values, why));
-                batch.notices.extend(judged.notices);
-                // Its date cannot show that it is of the past, since a new logger's clock may be behind.
-                if judged.skips_in_doubt && !message.rows.are_imported {
-                    has_skipped = true;
-                    batch.notices.extend(next.end_in_gap(&self.mirror).then_some(MAY_BE_OWN));
-                }
-                let (Ok(row), Some(verdict)) = (item, judged.verdict) else { continue };
-                match verdict {
-                    // An import raises no alert, so nothing is gained by signing it in doubt.
-                    Verdict::New(Row { sample, doubt: Some(why), .. }) if message.rows.are_imported => {
-                        batch.refuse(&sample, BadInput::Form(why))
-                    }
-                    Verdict::New(row) if message.rows.are_imported => next.push_import(row),
-                    Verdict::New(row) => self.add(&mut next, row, &mut batch),
-                    Verdict::Stored => repeat = repeat.or(Some(row.sample.time())),
-                    // A file that is read again may have millions, and keeps them.
-                    Verdict::Unsure(row) if message.rows.are_of_file => {
-                        forgotten = forgotten.or(Some(row.sample.time()))
-                    }
-                    Verdict::Unsure(row) => batch.refuse(&row.sample, BadInput::Forgotten),
-                }
-            }
-            // Nor can its place, in an export that is sorted by date.
-            if has_skipped {
-                next.end_in_gap(&self.mirror);
-            }
+            self.take_rows(&mut next, &message.rows, &mut known, &mut batch);
         }
         let has_imports = next.find_imports(&batch.suspects, deliveries, now_ms);
         let left_out = self.queue_refused(&mut next, batch.refused.as_bytes())?;
@@ -129,12 +99,78 @@ impl Spool {
         (self.newest, self.has_stepped) = (batch.newest, batch.has_stepped);
         self.keep_refused(batch.refused.len(), left_out);
         self.notices.extend(batch.notices);
-        self.tell_once(repeat, forgotten, has_imports);
+        self.tell_once(batch.repeat, batch.forgotten, has_imports);
         Ok(())
     }
 
+    /// Accounts for each row and each loss of a message.
+    fn take_rows(&self, next: &mut State, rows: &Rows, known: &mut Known, batch: &mut Batch) {
+        let (scene, newest) = (Scene::of(rows, batch.now_ms), batch.newest);
+        // A file that is read again may begin with forgotten rows. One that ends in such a row may have a reset clock.
+        let mut unsure = None;
+        for item in rows.with_losses() {
+            // A gap among old records would put the present in doubt, so none is held against the rain before it.
+            let rain = if rows.are_imported { &mut Rain::default() } else { &mut next.hot.rain };
+            let judged = rain.judge(item, known, self.rain);
+            if judged.has_gap && !(next.hot.doubt.is_open() && next.ends_in_gap(&self.mirror)) {
+                next.push(Stored::GAP);
+            }
+            judged.further.into_iter().for_each(|(values, why)| batch.refuse(&values, why));
+            batch.notices.extend(judged.notices);
+            match item {
+                _ if rows.are_imported => {}
+                Err(&Lost { what: Missing::Refused(refusal), time_ms, .. }) => {
+                    self.doubt(next, refusal, time_ms, &scene, batch)
+                }
+                Ok(row @ Row { doubt: Some(_), .. }) if !matches!(judged.verdict, Some(Verdict::Stored)) => {
+                    next.hot.doubt.suspect(row, &scene);
+                    next.end_in_gap(&self.mirror);
+                }
+                Ok(row) => unsure = matches!(judged.verdict, Some(Verdict::Unsure(_))).then_some(&row.sample),
+                Err(_) => {}
+            }
+            let (Ok(row), Some(verdict)) = (item, judged.verdict) else { continue };
+            match verdict {
+                // An import raises no alert, so nothing is gained by signing it in doubt.
+                Verdict::New(Row { sample, doubt: Some(why), .. }) if rows.are_imported => {
+                    batch.refuse(&sample, BadInput::Form(why))
+                }
+                Verdict::New(row) if rows.are_imported => next.push_import(row),
+                Verdict::New(row) => self.add(next, row, &scene, batch),
+                Verdict::Stored => batch.repeat = batch.repeat.or(Some(row.sample.time())),
+                // A file that is read again may have millions, and keeps them.
+                Verdict::Unsure(row) if rows.are_of_file => {
+                    batch.forgotten = batch.forgotten.or(Some(row.sample.time()))
+                }
+                Verdict::Unsure(row) => batch.refuse(&row.sample, BadInput::Forgotten),
+            }
+        }
+        if let Some(row) = unsure.filter(|_| rows.to_come == 0) {
+            let refusal = Refusal::of(None, false, &[row.to_string().as_bytes()]);
+            self.doubt(next, refusal, Some(row.time_ms), &scene, batch);
+        }
+        if !rows.are_imported {
+            next.hot.doubt.pass(rows, &scene, batch.newest != newest);
+        }
+    }
+
+    /// Signs a gap for something that is refused, unless the log has one that stands for it.
+    fn doubt(
+        &self,
+        next: &mut State,
+        refusal: Refusal,
+        date_ms: Option<u64>,
+        scene: &Scene,
+        batch: &mut Batch,
+    ) {
+        let stored_ms = next.hot.dated.map(|all| all.last);
+        if next.hot.doubt.refuse(refusal, (date_ms, stored_ms), scene) && next.end_in_gap(&self.mirror) {
+            batch.notices.push(MAY_HIDE_FLOOD);
+        }
+    }
+
     /// Adds a new row that is not said to be an import.
-    fn add(&self, next: &mut State, mut row: Row, batch: &mut Batch) {
+    fn add(&self, next: &mut State, mut row: Row, scene: &Scene, batch: &mut Batch) {
         let is_first = row.sample.has_rain() && !std::mem::replace(&mut batch.has_stepped, true);
         if let Some(step) = next.take_stale_step(&mut row) {
             batch.refuse(&step, BadInput::StaleTotal);
@@ -143,15 +179,17 @@ impl Spool {
             }
         }
         let doubt = row.doubt.take();
-        if let Some(why) = &doubt {
-            next.end_in_gap(&self.mirror);
-            // It might be taken for an import.
-            if next.hot.dated.is_some_and(|all| row.sample.time_ms + FAR_BACK_MS < all.last.min(batch.now_ms))
-            {
-                return batch.refuse(&row.sample, BadInput::Form(why.clone()));
-            }
+        // It might be taken for an import.
+        if let Some(why) = &doubt
+            && next.hot.dated.is_some_and(|all| row.sample.time_ms + FAR_BACK_MS < all.last.min(batch.now_ms))
+        {
+            return batch.refuse(&row.sample, BadInput::Form(why.clone()));
         }
-        let doubt = doubt.map(|why| Notice::Doubted(row.sample.time(), why));
+        let is_held = doubt.is_some() || next.hot.doubt.holds(&row, scene);
+        if is_held {
+            next.end_in_gap(&self.mirror);
+        }
+        batch.notices.extend(doubt.map(|why| Notice::Doubted(row.sample.time(), why)));
         next.note_step(&row, is_first && self.rain.is_counter);
         if !row.is_dated {
             spread(&mut row, &mut next.hot.given_ms);
@@ -161,9 +199,8 @@ impl Spool {
         batch.suspects.extend(next.hot.old_records.note(&row.sample, place, batch.now_ms, batch.boot));
         next.push(Stored(row));
         next.note_ahead(batch.newest, batch.now_ms);
-        if let Some(notice) = doubt {
+        if is_held {
             next.push_gap();
-            batch.notices.push(notice);
         }
     }
 

@@ -188,7 +188,12 @@ fn a_full_spool_a_missing_key_a_bad_message_and_an_unknown_device_hold_up_no_oth
         broker.publish(&fleet.network.topic("d2"), bad, &[]);
     }
     (2..DEVICES).for_each(|nth| fleet.send_as(&format!("d{nth}"), nth, 2..=3));
-    fleet.expect(|nth| if nth < 2 { vec![1] } else { vec![1, 2, 3] });
+    // The bad messages leave a gap.
+    let with_gap = |nth, mut frames: Vec<_>| {
+        frames.splice(1..1, (nth == 2).then_some(-1));
+        frames
+    };
+    fleet.expect(|nth| with_gap(nth, if nth < 2 { vec![1] } else { vec![1, 2, 3] }));
     for said in
         ["g0: it has failed", "g1: it has failed", "device/bench/event/up, so its messages are not signed"]
     {
@@ -209,7 +214,7 @@ fn a_full_spool_a_missing_key_a_bad_message_and_an_unknown_device_hold_up_no_oth
     let mut gauges = fleet.spawn();
     fleet.send_as("spare", 1, 601..=601);
     fleet.send_as("d1", 5, 4..=4);
-    fleet.expect(|nth| (1..=[600, 601, 3, 3, 3, 4][nth]).collect());
+    fleet.expect(|nth| with_gap(nth, (1..=[600, 601, 3, 3, 3, 4][nth]).collect()));
     fleet.wait_until_nothing_waits();
     gauges.stop();
 }

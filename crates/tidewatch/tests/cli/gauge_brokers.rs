@@ -508,7 +508,7 @@ fn a_message_of_any_size_is_named_and_not_held_in_memory() {
     site.write("huge", &"1".repeat(70 << 20));
     broker.publish_file("weir", &site.path("huge"));
     broker.publish("weir", "1", &[]);
-    gauge.wait_for("saved number 1 ");
+    gauge.wait_for("saved number 2 ");
     assert!(gauge.peak_bytes() < 64_000_000, "it held {} bytes", gauge.peak_bytes());
     gauge.stop_after_a_skip();
     assert!(gauge.has_said("longer than 64 KiB"), "{:#?}", gauge.lines());

@@ -34,8 +34,8 @@ fn a_row_without_a_time_that_has_waited_in_a_pipe_is_set_aside_behind_a_gap() {
     let site = Site::start();
     let (pipe, mut logger) = io::pipe().unwrap();
     // It waits for the first start, and then for the second.
-    for number in [3, 6] {
-        writeln!(logger, "9\n{}", timed(number - 1)).unwrap();
+    for number in [4, 8] {
+        writeln!(logger, "9\n{}", timed(number - 2)).unwrap();
         sleep(TOO_LONG);
         let mut gauge = Program::spawn_on(&mut site.command(GAUGE), pipe.try_clone().unwrap());
         gauge.wait_for("may have waited");
@@ -45,7 +45,7 @@ fn a_row_without_a_time_that_has_waited_in_a_pipe_is_set_aside_behind_a_gap() {
         assert!(last_reading(&site, number as u64).time_ms >= written_from, "a new row is dated early");
         gauge.stop_after_a_skip();
     }
-    assert_eq!(logged(&site, 6), ["gap 1-1", "2", "3", "gap 4-4", "5", "6"]);
+    assert_eq!(logged(&site, 8), ["gap 1-1", "2", "gap 3-3", "4", "gap 5-5", "6", "gap 7-7", "8"]);
     assert_eq!(site.read("spool/skipped").lines().filter(|line| line.ends_with(": 9")).count(), 2);
 }
 
@@ -95,7 +95,7 @@ fn no_row_that_has_waited_in_a_pseudo_terminal_is_signed_at_a_first_start_or_beh
     writeln!(logger, "{}{}", "level=9\n".repeat(700), timed(4)).unwrap();
     sleep(TOO_LONG);
     gauge.signal(Signal::CONT);
-    assert_eq!(logged(&site, 4), ["gap 1-1", "2", "gap 3-3", "4"]);
+    assert_eq!(logged(&site, 5), ["gap 1-1", "2", "gap 3-3", "4", "gap 5-5"]);
 }
 
 #[test]
@@ -161,7 +161,7 @@ fn a_named_pipe_takes_no_row_without_a_time_whichever_side_opens_it_first() {
         });
         site.shell(&format!("{gauge} {input} rows"));
     }
-    assert_eq!(logged(&site, 4), ["1", "2", "3", "4"]);
+    assert_eq!(logged(&site, 9).join(" "), "gap 1-1 1 gap 3-3 2 gap 5-5 3 gap 7-7 4 gap 9-9");
     assert_eq!(site.read("said").matches("date +%s").count(), 4);
 }
 

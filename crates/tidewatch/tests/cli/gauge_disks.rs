@@ -305,7 +305,7 @@ fn an_intake_that_cannot_be_read_is_named_and_gives_its_rows_once_when_it_can() 
     assert!(gauge.exit_code() == Some(1) && gauge.has_said("damaged"), "rows are passed over in silence");
     site.run(GAUGE, "4\n");
     site.run(GAUGE, "5\n");
-    assert_eq!(logged(&site, 5), ["1", "3", "2", "4", "5"]);
+    assert_eq!(logged(&site, 6), ["1", "gap 2-2", "3", "2", "4", "5"]);
 }
 
 #[test]
@@ -321,12 +321,14 @@ fn a_bad_sector_in_the_intake_withholds_only_its_own_rows_and_only_while_it_last
     drop(gauge);
     FULL_STORE.lift(&site);
     Fault::BadIntakePage(1).set(&site);
-    assert!(run(&site, "").has_said("saved number 48 "), "the sound rows are withheld");
+    assert!(run(&site, "").has_said("saved number 49 "), "the sound rows are withheld");
     run(&site, "");
     site.run(GAUGE, "");
     site.run(GAUGE, "81\n");
     let all = counted(81);
-    assert_eq!(logged(&site, 81), [&all[..33], &all[65..80], &all[33..65], &all[80..]].concat());
+    let gaps = ["gap 34-34".into(), "gap 50-50".into()];
+    let expected = [&all[..33], &gaps[..1], &all[65..80], &gaps[1..], &all[33..65], &all[80..]];
+    assert_eq!(logged(&site, 83), expected.concat());
 }
 
 #[test]

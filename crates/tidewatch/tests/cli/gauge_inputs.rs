@@ -209,8 +209,8 @@ fn a_gate_says_unknown_once_a_gauge_has_lost_rain_and_alert_if_the_rest_is_enoug
     let row = |ago: u64, values: &str| format!("time={},{values}", now + 50 - 600 * ago);
     // A sum shows nothing until its window has filled.
     (3..=10).rev().for_each(|ago| gauge.type_line(&row(ago, "rain=0.2")));
-    // A lost level says nothing about rain, and gives no gap.
-    gauge.type_line(&row(2, "level=-9999,rain=1"));
+    // A level that was not measured says nothing about rain, and gives no gap.
+    gauge.type_line(&row(2, "level=NAN,rain=1"));
     gauge.wait_for("saved number 9 ");
     wait_for(CLEAR, "");
     gauge.type_line(&row(0, "rain=2"));

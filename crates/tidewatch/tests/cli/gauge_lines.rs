@@ -14,7 +14,7 @@ use serde_json::Value;
 use tidewatch_proof::Receipt;
 
 use crate::bad_disk::{Fault, KILLED, heads, on_bad_disk};
-use crate::gauges::{GAUGE, counted, logged, restart_nodes, timed, timed_lines, waiting};
+use crate::gauges::{GAUGE, counted, logged, restart_nodes, skipping, timed, timed_lines, waiting};
 use crate::harness::{Program, Site, eventually};
 
 fn gauge_on(site: &Site, pipe: &PipeReader) -> Program {
@@ -88,7 +88,7 @@ fn a_row_whose_beginning_was_read_from_a_named_pipe_before_a_restart_is_refused(
     let mut gauge = Program::spawn_on(&mut site.command(GAUGE), open());
     feed(&mut logger, "250\ntime=1700000001,level=1.251\n");
     gauge.wait_for("restarted in the middle of it");
-    assert_eq!(logged(&site, 1), ["1.251"]);
+    assert_eq!(logged(&site, 3), ["gap 1-1", "1.251", "gap 3-3"]);
 }
 
 /// The gauge's end of a pseudo-terminal, and the logger's.
@@ -188,7 +188,7 @@ fn a_file_that_is_written_anew_loses_no_row_that_looks_like_an_earlier_one() {
 #[test]
 fn rows_that_were_refused_are_kept_and_can_be_logged_later_with_their_times() {
     let site = Site::start();
-    let said = site.fail(GAUGE, "Mill Lane\n1\n2\n3");
+    let said = skipping(&site, "Mill Lane\n1\n2\n3");
     assert!(said.contains("are kept in spool/skipped"), "{said}");
     let read_by = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
     let again = |name| {
@@ -202,8 +202,8 @@ fn rows_that_were_refused_are_kept_and_can_be_logged_later_with_their_times() {
     again("skipped");
     // The last row had no newline, so it is kept as a comment.
     assert!(site.read("skipped").ends_with("declare whole = true: 3\n"));
-    assert_eq!(logged(&site, 2), counted(2));
-    assert!(last_reading(&site, 2).time_ms <= read_by);
+    assert_eq!(logged(&site, 3), ["gap 1-1", "1", "2"]);
+    assert!(last_reading(&site, 3).time_ms <= read_by);
 }
 
 #[test]
@@ -254,7 +254,7 @@ fn a_row_that_was_on_its_way_when_a_serial_port_was_opened_is_not_signed() {
     let mut logger = File::from(logger);
     logger.write_all(&b"1.250\n1.251\n"[2..]).unwrap();
     let mut gauge = Program::spawn_on(&mut site.command(GAUGE), port);
-    assert_eq!(logged(&site, 1)[0], "1.251", "half a row was signed");
+    assert_eq!(logged(&site, 2), ["gap 1-1", "1.251"], "half a row was signed");
     gauge.wait_for("its beginning may be missing");
     assert!(site.read("spool/skipped").ends_with(": 250\n"));
 }
@@ -272,7 +272,7 @@ fn half_a_row_that_is_slow_to_come_from_a_serial_port_is_not_signed() {
     // At this speed the rest of the row takes minutes, so a longer wait would do no harm.
     thread::sleep(Duration::from_secs(1));
     logger.write_all(&format!("1.250,{}\n1.251,x\n", "x".repeat(900)).as_bytes()[2..]).unwrap();
-    assert_eq!(logged(&site, 1)[0], "1.251", "half a row was signed");
+    assert_eq!(logged(&site, 2), ["gap 1-1", "1.251"], "half a row was signed");
 }
 
 /// So it is with an instrument that answers at once when the port is opened. `1250` and `251` give the same bytes.
@@ -282,7 +282,7 @@ fn a_whole_row_that_comes_as_a_serial_port_is_opened_is_named_and_kept() {
     let mut logger = File::from(logger);
     logger.write_all(b"250\n251\n").unwrap();
     let mut gauge = Program::spawn_on(&mut site.command(GAUGE), port);
-    assert_eq!(logged(&site, 1), ["251"]);
+    assert_eq!(logged(&site, 2), ["gap 1-1", "251"]);
     gauge.wait_for("its beginning may be missing");
     assert!(site.read("spool/skipped").ends_with(": 250\n"));
 }
@@ -305,7 +305,7 @@ fn a_whole_row_with_a_time_or_a_name_that_comes_as_a_serial_port_is_opened_is_lo
 fn a_row_whose_beginning_never_reached_the_gauge_is_not_signed() {
     let site = Site::start();
     site.output(GAUGE, &"1.250\n1.251\n"[2..]);
-    assert_eq!(logged(&site, 1)[0], "1.251", "half a row was signed");
+    assert_eq!(logged(&site, 2), ["gap 1-1", "1.251"], "half a row was signed");
 }
 
 #[test]

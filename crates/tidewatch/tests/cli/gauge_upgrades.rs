@@ -80,6 +80,7 @@ fn go_on(site: &Site, sensor: u32, last: usize) -> usize {
 }
 
 /// Gives the sensor one more value. The log must then have each from 1 on, once and under its own number.
+/// A gap stands for a file's rows that were set aside.
 fn assert_whole(site: &Site, sensor: u32, spool: &str, last: usize) {
     site.run(&format!("gauge --key sensors/{sensor}.key --spool {spool}"), &format!("level={}\n", last + 1));
     let runtime = tokio::runtime::Runtime::new().expect("a runtime");
@@ -94,7 +95,8 @@ fn assert_whole(site: &Site, sensor: u32, spool: &str, last: usize) {
         found.last().filter(|(_, value)| *value > last).map(drop)
     };
     eventually(|| format!("the last value of sensor {sensor}"), read_on);
-    assert_eq!(found, Vec::from_iter((1..=last + 1).map(|value| (value, value))), "sensor {sensor}");
+    let number = |value| value + usize::from(value > last && sensor >= FIRST_FILE);
+    assert_eq!(found, Vec::from_iter((1..=last + 1).map(|value| (number(value), value))), "sensor {sensor}");
     let known =
         ["intake", "lock", "pages-a", "pages-b", "parity", "roster-checked", "seal", "settled", "skipped"];
     for file in fs::read_dir(site.path(spool)).expect("it is there").flatten() {
@@ -136,7 +138,7 @@ fn a_spool_of_8bd0aed1_hands_in_its_files_rows_without_times_and_goes_on_with_da
     let (site, gauge) = with_inputs_of_8bd0aed1("undated");
     site.write("undated.csv", &format!("{}9\n{}", site.read("undated.csv"), timed_lines([4])));
     assert_eq!(complaints(&site, &gauge).matches("needs its own time").count(), 1);
-    assert_eq!(logged(&site, 9)[5..], counted(4));
+    assert_eq!(logged(&site, 11)[5..], ["1", "2", "3", "gap 4-4", "4", "gap 6-6"]);
 }
 
 #[test]

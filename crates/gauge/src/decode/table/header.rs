@@ -10,7 +10,7 @@ use crate::decode::declaration::{Declaration, Format};
 use crate::decode::field::{Role, Selector};
 use crate::decode::number::{is_nan, number};
 use crate::decode::unit::{Unit, stated_in};
-use crate::decode::{BadInput, Pass, digest, marks, name, sent_again};
+use crate::decode::{BadInput, Pass, Refusal, SetAside, digest, marks, name, sent_again};
 
 /// What loggers print for a failed value, and nobody names a column.
 const FAILURES: [&str; 12] =
@@ -171,7 +171,14 @@ fn by_declared_names(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) ->
     follow(pass, columns, separator, line);
     pass.state.table.names_digest = 0;
     if !lacking.is_empty() {
-        pass.refuse(BadInput::Form(why), line);
+        for kind in lacking.iter().filter_map(|field| field.role.kind()) {
+            pass.decoded.doubt(None, Refusal { kind: Some(kind), is_own: false, digest: None });
+        }
+        pass.decoded.set_aside.push(SetAside::whole(
+            BadInput::Form(why),
+            line.as_bytes(),
+            pass.record.now_ms,
+        ));
     }
     true
 }

@@ -49,10 +49,11 @@ fn equal_amounts_under_new_numbers_all_count_however_early_they_come() {
 fn a_frame_that_comes_again_after_any_number_of_others_counts_once() {
     let steady = Vec::from_iter((0..30).map(|nth| format!("{}#{}=7", 10 * nth, 100 + nth))).join(" ");
     let sevens = |count| vec!["7"; count].join(" ");
-    assert_eq!(frames(&format!("{steady} 300#100=7 301#130=7")), sevens(31));
-    assert_eq!(frames(&format!("{steady} 291#103=7 292#104=7 293#105=7 300#130=7")), sevens(31));
+    // One that is known by its number alone may be a new sender's.
+    assert_eq!(frames(&format!("{steady} 300#100=7 301#130=7")), sevens(30) + " gap 7");
+    assert_eq!(frames(&format!("{steady} 291#103=7 292#104=7 293#105=7 300#130=7")), sevens(30) + " gap 7");
     // A download may begin with the repeat.
-    assert_eq!(frames("0#130=7 10#100=7 11#131=7"), "7 7");
+    assert_eq!(frames("0#130=7 10#100=7 11#131=7"), "7 gap 7");
     // A sender that takes another's place loses an amount only if it does so at once, and one that joins again loses none.
     assert_eq!(frames(&format!("{steady} 300#50=7 310#51=7 320#52=7")), sevens(30) + " gap 7 7");
     assert_eq!(frames(&format!("{steady} 300#3=7 310#4=7")), sevens(32));
@@ -134,7 +135,28 @@ fn a_sender_with_another_session_loses_no_amount_whatever_its_number() {
     };
     let rain =
         |last| signed(&format!("format = 'json'\n{KEYS}"), (1..).zip([(900, "a"), (40, last)]).map(uplink)).0;
-    assert_eq!([rain("b"), rain("a")], ["1 2", "1"]);
+    assert_eq!([rain("b"), rain("a")], ["1 2", "1 gap"]);
+}
+
+#[test]
+fn a_level_under_a_lower_frame_number_is_signed_and_is_in_doubt_unless_its_session_is_new() {
+    let keys = "format = 'json'\ntime.from = 't'\nlevel.from = 'h'\nframe = 'fCnt'";
+    let uplink = |level: u64, number: u32, session: &str| {
+        format!(
+            "{{\"t\":{},\"h\":{level},\"fCnt\":{number},\"devAddr\":\"{session}\"}}\n",
+            START_S + 300 * level
+        )
+    };
+    let values = |session| read(keys, uplink(1, 5_002, "a") + &uplink(4, 200, session)).values();
+    assert_eq!([values("b"), values("a")], ["level=1 level=4", "level=1 level=4?"]);
+}
+
+/// The state of an earlier release has declared frames without their sessions.
+#[test]
+fn a_frame_that_was_noted_without_its_session_is_known_when_it_comes_again_with_one() {
+    let rows =
+        "{\"t\":1799990000,\"r\":7,\"fCnt\":41}\n{\"t\":1799990600,\"r\":7,\"fCnt\":41,\"devAddr\":\"a\"}\n";
+    assert_eq!(read(&format!("format = 'json'\nframe = 'fCnt'\n{KEYS}"), rows).rain, ["7"]);
 }
 
 #[test]

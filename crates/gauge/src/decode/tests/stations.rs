@@ -104,6 +104,15 @@ fn a_counter_begins_anew_with_another_declared_station() {
     assert_eq!(outcome.rain, ["1", "gap", "2"]);
 }
 
+#[test]
+fn a_new_topic_brings_a_new_series() {
+    let message = |name, level| format!(r#"{{"id":"{name}","h":{level}}}"#);
+    let (old, new) = (message("old", 1), message("new", 4));
+    let keys = "format = 'json'\ntime.format = 'arrival'\nlevel.from = 'h'\nseries = 'id'";
+    listen(keys, &[("d/old", "d/old", &old), ("d/new", "d/new", &new)]).is(&["level=1", "level=4"], &[]);
+    listen(keys, &[("d/old", "d/old", &old), ("d/old", "d/old", &new)]).is(&["level=1"], &["another series"]);
+}
+
 /// A file under each title, with one row whose level is the file's number.
 fn titled(keys: &str, titles: &[&str]) -> Outcome {
     let file = |(nth, title)| format!("{title}\nt,h\n180000000{nth},{nth}\n");

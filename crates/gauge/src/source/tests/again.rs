@@ -22,7 +22,7 @@ fn rain_that_a_followed_file_has_skipped_for_want_of_a_period_is_logged_once_tha
         rig.rotate(false);
         rig.append("rows", "time,level,rain\n@2,8,2\n");
         rig.read(true);
-        assert_eq!((rig.rain(), rig.skipped.len()), ("level=7 level=8".into(), 2));
+        assert_eq!((rig.rain(), rig.skipped.len()), ("gap level=7 level=8".into(), 2));
         rig.declaration = "rain.period = '1s'".parse().unwrap();
         rig.append("rows", "@3,9,3\n");
         rig.run_until(Source::File { path: rig.path("rows"), is_growing: true }, deliveries);
@@ -101,16 +101,20 @@ fn a_run_under_other_columns_leaves_a_pipe_its_header_and_its_counter_a_gap() {
 #[test]
 fn a_last_row_that_is_cut_to_the_decimals_of_those_before_it_is_not_signed() {
     for (rows, expected) in [
-        ("time,level @1,3.5 @2,12.4", "3.5"),
-        ("time,level @1,3 @2,1", "3"),
-        ("time,level @1,0.25 @2,0.75", "0.25"),
+        ("time,level @1,3.5 @2,12.4", "3.5 gap"),
+        ("time,level @1,3 @2,1", "3 gap"),
+        ("time,level @1,0.25 @2,0.75", "0.25 gap"),
         ("time,level,- @1,3,7 @2,1,8", "3 1"),
     ] {
         let mut rig = Rig::new();
         rig.write("rows", &rows.replace(' ', "\n"));
         rig.read(false);
         assert_eq!(rig.heights(), expected);
-        assert_eq!(rig.skipped.iter().any(|it| it.contains("no newline")), !expected.contains(' '), "{rows}");
+        assert_eq!(
+            rig.skipped.iter().any(|it| it.contains("no newline")),
+            expected.contains("gap"),
+            "{rows}"
+        );
     }
 }
 

@@ -19,9 +19,7 @@ fn no_part_of_a_long_document_is_signed_and_what_follows_it_is_even_if_it_breaks
         rig.declaration = "columns = 'level'".parse().unwrap();
         rig.write("rows", &long_document(end));
         rig.read(false);
-        let stored = rig.stored();
-        assert_eq!((stored.len(), rig.skipped.len()), (2, 1), "{end}");
-        assert_eq!(stored, levels(&[1, 2]));
+        assert_eq!((&*rig.heights(), rig.skipped.len()), ("1 gap 2 gap", 1), "{end}");
     }
 }
 
@@ -34,7 +32,7 @@ fn a_long_document_in_a_pipe_is_refused_once_through_kills() {
         rig.read_pipe(&pipe, 100);
     }
     rig.read_pipe(&pipe, usize::MAX);
-    assert_eq!((rig.stored().len(), rig.skipped.len()), (2, 1));
+    assert_eq!((rig.heights().trim_end_matches(" gap"), rig.skipped.len()), ("1 gap 2", 1));
 }
 
 #[test]

@@ -63,11 +63,11 @@ fn a_doubted_amount_gives_no_rain_but_a_gap() {
 }
 
 #[test]
-fn a_doubted_row_that_comes_again_has_a_further_gap_only_if_it_was_skipped() {
+fn a_doubted_row_that_comes_again_has_no_further_gap() {
     let (flood, after) = ("1,4,20,alarm", "1,4,20,alarm 2,1,21,calm 3,2,22,calm");
     let inputs = ["0,1,10,calm", flood, after, &format!("{after} 4,3,23,calm")];
     assert_eq!(stored(LEVEL, &inputs), ("1 gap 4 gap 1 2 3".into(), 1));
-    assert_eq!(stored(COUNTER, &inputs).0, "gap rain=11 rain=1 gap rain=1 gap");
+    assert_eq!(stored(COUNTER, &inputs).0, "gap rain=11 rain=1 rain=1");
     assert_eq!(stored(&format!("{COUNTER}remarks = 'Ort'"), &inputs).0, "rain=10 rain=1 rain=1 rain=1");
 }
 
@@ -106,7 +106,7 @@ fn a_new_name_has_its_gap_however_far_its_clock_is_behind() {
         assert_eq!(tables("", &[&table(&first), &table(&(first.clone() + &second))]), "1 gap");
         assert_eq!(tables("", &[&table(&first), &table(&(second.clone() + &first))]), "1 gap");
         let unread = format!("{second}{},2,A100\n{},3,A100\n", now + 1, now + 2);
-        assert_eq!(tables("", &[&table(&first), &table(&unread)]), "1 gap 2 3 gap");
+        assert_eq!(tables("", &[&table(&first), &table(&unread)]), "1 gap 2 gap 3 gap");
         let titled = [format!("# Calm\nt,h\n{now},1\n"), format!("# Alarm\nt,h\n{time},4\n")];
         assert_eq!(tables("", &[&titled[0], &titled[1]]), "1 gap");
     }

@@ -1,4 +1,4 @@
-//! Rain that is lost on its way to the spool leaves one gap, and nothing else leaves any.
+//! Rain that is lost on its way to the spool leaves one gap. A line that cannot be read leaves doubt too.
 
 use super::*;
 
@@ -15,40 +15,48 @@ fn stored(declaration: &str, files: &[&str]) -> String {
 
 #[test]
 fn rain_that_is_set_aside_or_was_not_measured_leaves_a_gap() {
-    for lost in ["@2,-9999", "@2,ERR", "@2,NAN", "@2,-1", "@2,2500", "@2,2,2", "noon,2"] {
+    for lost in ["@2,-9999", "@2,ERR", "@2,NAN", "@2,-1", "@2,2500"] {
         let rows = format!("time,rain @1,1 {lost} @3,3");
         assert_eq!(stored("missing = -1", &[&rows]), "1 gap 3", "{lost}");
+    }
+    for lost in ["@2,2,2", "noon,2"] {
+        let rows = format!("time,rain @1,1 {lost} @3,3");
+        assert_eq!(stored("", &[&rows, "@4,4"]), "1 gap 3 gap 4", "{lost}");
     }
     assert_eq!(stored("", &["rain=1", "rain=x"]), "1 gap");
     let newest_first = r#"[{"time":@3,"rain":3},{"time":@2,"rain":-9999},{"time":@1,"rain":1}]"#;
     assert_eq!(stored("", &[newest_first]), "1 gap 3");
-    assert_eq!(stored("", &[r#"[{"time":@1,"rain":1},{"time":"noon","rain":2}]"#]), "1 gap");
-    assert_eq!(stored("", &[r#"[{"n":"rain","t":@1,"v":1},{"n":"rain","t":9e9,"v":2}]"#]), "1 gap");
+    assert_eq!(stored("", &[r#"[{"time":@1,"rain":1},{"time":"noon","rain":2}]"#]), "gap 1 gap");
+    assert_eq!(stored("", &[r#"[{"n":"rain","t":@1,"v":1},{"n":"rain","t":9e9,"v":2}]"#]), "gap 1 gap");
 }
 
 /// A gap puts the rules on a gauge's level in doubt too.
 #[test]
-fn a_dead_bucket_leaves_one_gap_and_other_faults_leave_none() {
+fn a_dead_sensor_leaves_one_gap_and_a_line_without_a_value_leaves_none() {
     assert_eq!(stored("", &["rain,level 1,7 NAN,7 NAN,7 2,7"]), "1 level=7 gap level=7 level=7 2 level=7");
-    assert_eq!(stored("", &["rain,level 1,-9999 ,7 Ready 2,NAN"]), "1 level=7 2");
-    assert_eq!(stored("", &["1 -9999 1,1 2"]), "level=1 level=2");
+    assert_eq!(stored("", &["rain,level 1,-9999 2,-9999 3,-9999"]), "gap 1 2 3");
+    assert_eq!(stored("", &["rain,level 1,7 ,7 Ready 2,NAN"]), "1 level=7 level=7 2");
+    assert_eq!(stored("", &["1 -9999 1,1 2 3"]), "level=1 gap level=2 level=3");
     assert_eq!(stored("", &[r#"[{"n":"rain","v":1},{"n":"rssi","v":-70}]"#; 2]), "1 1");
 }
 
 #[test]
 fn a_loss_that_comes_again_in_each_download_leaves_one_gap() {
-    for lost in ["@2,-9999", "@2,2,2"] {
+    // Nothing shows that a pipe's line without a time has come before.
+    for (lost, expected) in [("@2,-9999", "1 gap 3 4 gap 6 gap"), ("@2,2,2", "1 gap 3 gap 4 gap 6 gap")] {
         let files = ["", " @3,3", " @3,3 @4,4", " @3,3 @4,4 5,5,5 @6,6"];
         let files = files.map(|more| format!("time,rain @1,1 {lost}{more}"));
-        assert_eq!(stored("", &files.each_ref().map(String::as_str)), "1 gap 3 4 gap 6", "{lost}");
+        assert_eq!(stored("", &files.each_ref().map(String::as_str)), expected, "{lost}");
     }
     assert_eq!(stored("", &["time,rain @1,1 @2,NAN @3,3", "@2,NAN @3,3 @4,4"]), "1 gap 3 4");
-    assert_eq!(stored("", &["time,rain @1,1 @2,2", "@1,1 3,3,3 @4,4"]), "1 2 gap 4");
+    assert_eq!(stored("", &["time,rain @1,1 @2,2", "@1,1 3,3,3 @4,4"]), "1 2 gap 4 gap");
 }
 
 #[test]
 fn a_counter_leaves_a_gap_only_where_no_later_total_holds_the_rain() {
-    assert_eq!(stored("rain.counter = true", &["rain 10 11 NAN -9999 1,2 13 4 7"]), "1 2 gap 3");
+    assert_eq!(stored("rain.counter = true", &["rain 10 11 NAN 9999 13 4 7"]), "1 2 gap 3");
+    // This line may be of a logger whose totals will never be read.
+    assert_eq!(stored("rain.counter = true", &["rain 10 11 1,2 13"]), "1 gap 2");
 }
 
 #[test]

@@ -17,15 +17,15 @@ fn a_new_pipe_that_begins_within_a_row_of_a_steady_logger_has_that_row_set_aside
         logger.write_all(&b"12.251\n"[cut..]).unwrap();
         drop(logger);
         rig.read_pipe(&pipe, usize::MAX);
-        assert_eq!(rig.stored(), Vec::from_iter((cut == 0).then_some("level=12.251")));
+        assert_eq!(rig.stored(), [if cut == 0 { "level=12.251" } else { "gap" }]);
     }
 }
 
 #[test]
 fn the_decimals_with_which_a_pipe_begins_are_set_aside_though_the_next_row_comes_later() {
     for (parts, expected) in [
-        (&["250\n", "1.251\n"][..], "1.251"),
-        (&["2", "50\r", "\n1.", "251\r\n"], "1.251"),
+        (&["250\n", "1.251\n"][..], "gap 1.251"),
+        (&["2", "50\r", "\n1.", "251\r\n"], "gap 1.251"),
         (&["250\n", "251\n"], "250 251"),
     ] {
         let (mut rig, (pipe, mut logger)) = (Rig::new(), io::pipe().unwrap());
@@ -58,7 +58,7 @@ fn a_bare_number_that_comes_alone_is_signed_and_no_half_of_a_value_behind_a_name
     {
         assert_eq!(stored(declaration, row), "1.251");
         for tail in (1..row.len()).map(|cut| &row[cut..]) {
-            assert!(["", "1.251"].contains(&&*stored(declaration, tail)), "{tail}");
+            assert!(["", "gap", "1.251"].contains(&&*stored(declaration, tail)), "{tail}");
         }
     }
 }
@@ -102,6 +102,6 @@ fn a_row_that_comes_in_two_openings_of_a_named_pipe_is_named_and_not_signed() {
                 reads.next(1, Joint::PipeOpened, crate::arrival::Arrival::now(crate::arrival::Age::Live));
             rows.append(reads.decode(Read { about, bytes: part.into(), is_damaged: false }, None).rows);
         }
-        assert_eq!((rows.rows.len(), rows.skipped.len(), rows.losses.len()), (0, 1, 1), "{parts:?}");
+        assert_eq!((rows.rows.len(), rows.skipped.len(), rows.losses.len()), (0, 1, 2), "{parts:?}");
     }
 }

@@ -7,6 +7,7 @@ mod following;
 mod gaps;
 mod halves;
 mod logger;
+mod river;
 mod undated;
 
 use std::io::Write;
@@ -121,19 +122,24 @@ impl Rig {
         self.read_pipe(&pipe, usize::MAX);
     }
 
-    /// The values that have been stored since the last call.
-    fn stored(&mut self) -> Vec<String> {
+    /// What has been stored since the last call.
+    fn drain(&mut self) -> Vec<Held> {
         let mut all = Vec::new();
         while let some @ [_, ..] = &self.spool.hand_out(100_000, false).unwrap()[..] {
             some.iter().for_each(|held| self.spool.settle(held));
             all.extend_from_slice(some);
         }
+        all
+    }
+
+    /// The same as values.
+    fn stored(&mut self) -> Vec<String> {
         let values = |held| match held {
             Held::Reading { sample, .. } => sample.measurements.iter().map(ToString::to_string).collect(),
             Held::Pack { .. } => unreachable!("this spool signs each row alone"),
             Held::Gap { from, to, .. } => vec!["gap".into(); (from..=to).count()],
         };
-        all.into_iter().flat_map(values).collect()
+        self.drain().into_iter().flat_map(values).collect()
     }
 }
 
@@ -209,7 +215,7 @@ fn neither_half_of_a_row_that_a_rotation_splits_is_signed() {
         // It is read again from its top.
         rig.write("rows", "0,@2\n11,@3\n".replace("11", "11.0").as_str());
         rig.read(true);
-        assert_eq!(rig.stored(), levels(&[9, 11]));
+        assert_eq!(rig.heights(), "9 gap 11 gap");
         assert!(rig.skipped.len() >= 2);
     }
 }
@@ -261,7 +267,7 @@ fn a_file_goes_on_under_its_header_when_the_declaration_changes() {
         "time.from = 'When'\nformat = 'csv'\nlevel = { from = 'Stage', unit = 'm' }\nbattery = { from = 'Volts', unit = 'V' }".parse().unwrap();
     rig.append("rows", "@2,2,11\n");
     rig.read(true);
-    assert_eq!(rig.stored(), ["level=1", "level=2", "battery=11"]);
+    assert_eq!(rig.stored(), ["gap", "level=1", "level=2", "battery=11"]);
 }
 
 #[test]
@@ -273,7 +279,11 @@ fn a_dated_last_row_is_stored_once_and_whole_wherever_it_was_first_cut() {
         rig.run_until(Source::File { path: rig.path("rows"), is_growing: false }, 2);
         rig.append("rows", &rows[cut..]);
         rig.read(false);
-        assert_eq!(rig.stored(), ["level=11.25", "level=12.52"], "{cut}");
+        // The half of a row that was refused may have been a flood.
+        let stored = rig.stored();
+        let values = Vec::from_iter(stored.iter().filter(|it| *it != "gap"));
+        assert_eq!(values, ["level=11.25", "level=12.52"], "{cut}");
+        assert_eq!(stored.len(), 2 + rig.skipped.len(), "{cut}");
     }
 }
 
@@ -350,7 +360,7 @@ fn a_read_that_is_damaged_in_the_intake_is_named_and_not_signed() {
     logger.write_all(b"26\n2\n").unwrap();
     drop(logger);
     rig.read_pipe(&pipe, usize::MAX);
-    assert_eq!(rig.stored(), levels(&[2]));
+    assert_eq!(rig.heights(), "gap 2");
     assert!(rig.skipped[0].contains("damaged") && rig.skipped.len() == 2, "{:?}", rig.skipped);
 }
 

@@ -28,7 +28,7 @@ fn a_row_without_a_time_in_a_file_or_named_pipe_is_refused_with_its_cure_and_tho
                 rig.read_pipe(&ended_pipe(), usize::MAX);
             }
         }
-        assert_eq!(rig.heights(), "1 2", "way {way}");
+        assert_eq!(rig.heights(), "1 gap 2 gap", "way {way}");
         assert!(
             rig.skipped.len() == 4 && rig.skipped.iter().all(|it| it.contains("date +%s")),
             "{:?}",

@@ -63,12 +63,24 @@ fn the_forgotten_rows_of_a_file_that_is_read_again_are_named_once_and_not_copied
     let mut spool = forgetful(&disk, 100, 5_000);
     for first in (100..5_200).step_by(100) {
         let mut again = message((first..first + 100).map(|second| row(second, 1, true)));
-        again.rows.are_of_file = true;
+        (again.rows.are_of_file, again.rows.to_come) = (true, (5_100 - first) as u64);
         give(&mut spool, again).unwrap();
     }
     assert!(drain(&mut spool).into_iter().eq(5_100..5_200));
     assert_eq!(spool.notices.iter().filter(|it| matches!(it, Notice::Skipped { .. })).count(), 1);
     assert!(spool.mirror.disk().open(skipped::FILE).unwrap().is_none());
+}
+
+/// It may be a flood's, from a logger whose clock was reset.
+#[test]
+fn a_forgotten_row_at_the_end_of_an_input_has_a_gap() {
+    for are_of_file in [false, true] {
+        let mut spool = forgetful(&MemoryDisk::new(), 100, 5_000);
+        let mut reset = message([row(150, 2, true)]);
+        reset.rows.are_of_file = are_of_file;
+        give(&mut spool, reset).unwrap();
+        assert!(matches!(spool.hand_out(9, false).unwrap()[..], [Held::Gap { .. }]));
+    }
 }
 
 #[test]
