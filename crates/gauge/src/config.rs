@@ -67,7 +67,7 @@ impl Config {
                 list.of_machine(file.machine.as_deref())?.into_iter().filter(|it| it.role == Role::Gauge)
             {
                 let gauge = file.of_row(row, tables.remove(row.name.as_str()).unwrap_or_default());
-                let added = checked.add(&file, &row.name, gauge, folder);
+                let added = gauge.and_then(|gauge| checked.add(&file, &row.name, gauge, folder));
                 added.unwrap_or_else(|why| {
                     faults.add(row.line, format!("the gauge {} {why}", quoted(&row.name)))
                 });
@@ -143,15 +143,30 @@ impl File {
         Fleet::new(broker, topic, folder.join(spools).join(FLEET)).map(Some)
     }
 
-    /// A row of the list fills in what the gauge's own table leaves out.
-    fn of_row(&self, row: &Station, mut gauge: Settings) -> Settings {
+    /// A row of the list and the gauge's own table add to each other. If either overruled the other, an edit would do nothing.
+    fn of_row(&self, row: &Station, mut gauge: Settings) -> Result<Settings, String> {
+        fn clash<T: PartialEq>(key: &str, one: &Option<T>, other: &Option<T>) -> Option<String> {
+            (one.is_some() && other.is_some() && one != other).then(|| key.into())
+        }
+        let declared = gauge.declare.iter().find_map(|own| row.declare.iter().find_map(|it| own.clash(it)));
+        let clashes = [
+            clash("device", &gauge.device, &row.device),
+            clash("follow", &gauge.follow, &row.follow),
+            clash("declaration", &gauge.declaration, &row.declaration),
+            declared,
+        ];
+        if let Some(key) = clashes.into_iter().flatten().next() {
+            return Err(format!(
+                "has another `{key}` in its table in the config: state that in just one place"
+            ));
+        }
         gauge.key = gauge.key.or_else(|| Some(row.key_file()));
         gauge.spool = gauge.spool.or_else(|| Some(self.spools.as_ref()?.join(row.file_name())));
         gauge.device = gauge.device.or(row.device.clone());
         gauge.follow = gauge.follow.or(row.follow.clone());
         gauge.declaration = gauge.declaration.or(row.declaration.clone());
         gauge.declare.splice(..0, row.declare.clone());
-        gauge
+        Ok(gauge)
     }
 
     fn complete(&self, name: &str, gauge: &mut Settings, folder: &Path) -> Result<(), &'static str> {
@@ -211,6 +226,21 @@ mod tests {
         assert_eq!(gauges["ford"].spool.as_deref(), Some(Path::new("/var/lib/tidewatch-gauge/ford")));
         assert_eq!(gauges.values().find_map(|gauge| gauge.declaration().err()), None);
         assert!(gauges.values().all(|gauge| gauge.pack));
+    }
+
+    #[test]
+    fn a_table_adds_to_a_row_and_never_overrules_it() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("list.csv"), "name,follow,level.offset\nweir,a.csv,2").unwrap();
+        let with = |table| {
+            let text = format!("spools = 's'\nlist = 'list.csv'\n[gauge.weir]\n{table}");
+            Config::parse(&text, folder.path(), None).err()
+        };
+        for table in ["declare.level.unit = 'cm'", "declare.level.offset = 2", "follow = 'a.csv'"] {
+            assert_eq!(with(table), None, "{table}");
+        }
+        assert!(with("declare.level.offset = 1.5").unwrap().contains("another `level.offset`"));
+        assert!(with("follow = 'b.csv'").unwrap().contains("another `follow`"));
     }
 
     #[test]

@@ -76,7 +76,11 @@ impl List {
             }
         }
         find_twins(&stations, &mut faults);
-        faults.or(Self { stations, unread: unread.map(|(title, _)| title.into()).collect() })
+        let is_filled =
+            |at: &usize| rows.iter().any(|row| row.cells.get(*at).is_some_and(|it| !it.is_empty()));
+        let untitled = (0..keys.len()).filter(|at| keys[*at].is_empty()).filter(is_filled);
+        let untitled = untitled.map(|at| format!("column {}, which has no title", at + 1));
+        faults.or(Self { stations, unread: unread.map(|(title, _)| title.into()).chain(untitled).collect() })
     }
 
     /// The rows of one machine, or with `None` the gauges that name no machine. It fails if there are none.

@@ -247,11 +247,15 @@ pub(super) fn calibration(column: &str) -> Option<String> {
 }
 
 /// Whether a column such as `level_offset_cm`, `level_unit` or `offset` seems meant to change the values.
+///
+/// Titles run words together and add endings, so only letters count, and not where words part.
 pub(super) fn seems_to_calibrate(column: &str) -> bool {
-    let has = |test: fn(&str) -> bool| column.split('_').any(test);
-    has(|word| ["offset", "scale"].contains(&word))
-        || has(|word| ["unit", "units"].contains(&word))
-            && (has(|word| word.parse::<Kind>().is_ok()) || !column.contains('_'))
+    let letters = column.replace(|it: char| !it.is_alphabetic(), "");
+    let has_kind = || (0..=u8::MAX).any(|code| letters.contains(&Kind(code).to_string()));
+    letters.contains("offset")
+        || letters.contains("scale")
+        || ["unit", "units"].contains(&&*letters)
+        || letters.replace("community", "").contains("unit") && has_kind()
 }
 
 fn file_name(name: &str) -> String {

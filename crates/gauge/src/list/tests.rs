@@ -152,12 +152,15 @@ fn a_file_that_is_no_list_is_refused_with_the_cause() {
 
 #[test]
 fn a_column_that_would_be_passed_over_at_the_cost_of_wrong_values_is_refused() {
-    for title in ["Level offset (m)", "level.offset [cm]", "Offset", "levle.offset", "level.unit", "Units"] {
+    let joined = ["levelOffset", "LEVELOFFSET", "Level offsets", "level_offset2", "rainScale", "levelUnit"];
+    let parted = ["Level offset (m)", "level.offset [cm]", "Offset", "levle.offset", "level.unit", "Units"];
+    for title in parted.into_iter().chain(joined) {
         let said = faults(format!("name,{title}\nweir,3"));
         assert!(matches!(&said[..], [it] if it.contains(title) && it.contains("`level.offset`")), "{said:?}");
     }
     let list = List::parse(b"name,Flood level,Rain gauge type,Business unit\nweir,3,a,b").unwrap();
     assert_eq!(list.unread.len(), 3);
+    assert_eq!(List::parse(b"name,,\nweir,2.25,").unwrap().unread, ["column 2, which has no title"]);
 }
 
 #[test]

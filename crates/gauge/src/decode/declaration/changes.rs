@@ -26,6 +26,19 @@ impl Changes {
         self
     }
 
+    /// A key to which the two give different values.
+    pub(crate) fn clash(&self, other: &Self) -> Option<String> {
+        self.0.iter().find_map(|(key, own)| match (own, other.0.get(key)?) {
+            (Value::Table(own), Value::Table(other)) => {
+                Self(own.clone()).clash(&Self(other.clone())).map(|inner| format!("{key}.{inner}"))
+            }
+            (Value::Integer(whole), Value::Float(real)) | (Value::Float(real), Value::Integer(whole)) => {
+                (*whole as f64 != *real).then(|| key.clone())
+            }
+            (own, other) => (own != other).then(|| key.clone()),
+        })
+    }
+
     /// The declaration in `text`, with these keys in place of its own.
     pub fn apply_to(self, text: &str) -> Result<Declaration, String> {
         if self.0.is_empty() {
