@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use tidewatch_client::roster::Currency;
 use tidewatch_proof::{Error, Receipt, Roster};
 
 use crate::evidence::{self, Proved};
@@ -37,11 +38,14 @@ pub struct Input {
 }
 
 impl Input {
-    /// Reads a file, or else standard input, and fails if it is false. `is_in_doubt` says that a later roster is known to exist.
-    pub(crate) fn load(path: Option<&Path>, roster: &Roster, is_in_doubt: bool) -> anyhow::Result<Self> {
-        let name = name_of(path);
+    /// Checks the text of a file, and fails if it is false.
+    pub(crate) fn load(
+        name: String,
+        text: String,
+        roster: &Roster,
+        currency: Currency,
+    ) -> anyhow::Result<Self> {
         let load = || {
-            let text = read(path)?;
             if evidence::is_evidence(text.as_bytes()) {
                 let proved = evidence::verify(&text, roster)?;
                 let seals = || proved.evidence.receipts().map(|it| &it.seal);
@@ -75,7 +79,7 @@ impl Input {
             for (proof, is_shown) in
                 logged.iter().map(|it| (it, false)).chain(proofs.iter().map(|it| (it, true)))
             {
-                let verified = judged(proof.verify(roster), is_in_doubt)?;
+                let verified = judged(proof.verify(roster), currency)?;
                 is_unjudged |= verified.is_none();
                 all.extend(verified.iter().flat_map(|_| proof.receipts()));
                 receipts.extend(verified.filter(|_| is_shown));
@@ -92,7 +96,7 @@ impl Input {
                 ..Self::default()
             })
         };
-        let input = judged(load(), is_in_doubt).with_context(|| name.clone())?;
+        let input = judged(load(), currency).with_context(|| name.clone())?;
         Ok(input.unwrap_or(Self { name, is_unjudged: true, ..Self::default() }))
     }
 
@@ -107,15 +111,16 @@ impl Input {
     }
 }
 
-/// `None` if the proof may hold under a later roster, which is known to exist.
-fn judged<T>(outcome: anyhow::Result<T>, is_in_doubt: bool) -> anyhow::Result<Option<T>> {
+/// `None` if the proof may hold under a later roster. A seal names its epoch, and only a quorum can show that there is no such.
+fn judged<T>(outcome: anyhow::Result<T>, currency: Currency) -> anyhow::Result<Option<T>> {
     let may_hold = |error: &anyhow::Error| {
-        error.is::<NotSigned>() || matches!(error.downcast_ref(), Some(Error::LaterEpoch(_)))
+        error.is::<NotSigned>() && currency == Currency::Replaced
+            || matches!(error.downcast_ref(), Some(Error::LaterEpoch(_))) && currency != Currency::Current
     };
-    outcome.map(Some).or_else(|error| if is_in_doubt && may_hold(&error) { Ok(None) } else { Err(error) })
+    outcome.map(Some).or_else(|error| if may_hold(&error) { Ok(None) } else { Err(error) })
 }
 
-fn name_of(path: Option<&Path>) -> String {
+pub(crate) fn name_of(path: Option<&Path>) -> String {
     path.map_or("standard input".into(), |path| path.display().to_string())
 }
 

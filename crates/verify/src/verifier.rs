@@ -1,5 +1,6 @@
 //! Holding files against the valley's present log.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -10,6 +11,8 @@ use tidewatch_proof::{Book, Roster};
 use tidewatch_rules::Rules;
 
 use crate::alert::Sources;
+use crate::evidence::is_evidence;
+use crate::input::{name_of, read};
 use crate::{Input, logged};
 
 /// All that files are judged by.
@@ -27,9 +30,27 @@ pub struct Verifier<C> {
 }
 
 impl<C: Fn(Arc<Roster>) -> anyhow::Result<Reader>> Verifier<C> {
-    /// Reads a file, or else standard input, and fails if the roster shows it false.
-    pub fn load(&self, path: Option<&Path>) -> anyhow::Result<Input> {
-        Input::load(path, &self.roster, self.currency == Currency::Replaced)
+    /// Reads files, or standard input for `None`, and fails if the roster shows one false.
+    ///
+    /// Evidence brings the changes of the roster along, so the other files are judged by the latest that any leads to.
+    pub fn load(&mut self, paths: &[Option<&Path>]) -> anyhow::Result<Vec<Input>> {
+        let (mut inputs, mut others) = (BTreeMap::new(), Vec::new());
+        for (place, path) in paths.iter().copied().enumerate() {
+            let (name, text) = (name_of(path), read(path).with_context(|| name_of(path))?);
+            if is_evidence(text.as_bytes()) {
+                inputs.insert(place, Input::load(name, text, &self.roster, self.currency)?);
+            } else {
+                others.push((place, name, text));
+            }
+        }
+        let rosters = inputs.values().map(|it| it.roster_or(&self.roster));
+        if let Some(latest) = rosters.max_by_key(|it| it.params().epoch) {
+            self.roster = latest;
+        }
+        for (place, name, text) in others {
+            inputs.insert(place, Input::load(name, text, &self.roster, self.currency)?);
+        }
+        Ok(inputs.into_values().collect())
     }
 
     /// Fails if retired keys have forged a seal, or if a restore has voided it. What the nodes cannot settle stays in doubt.
@@ -86,8 +107,7 @@ impl<C: Fn(Arc<Roster>) -> anyhow::Result<Reader>> Verifier<C> {
             alerts.extend(alert);
             proved.extend(evidence.as_ref().filter(|_| doubts.is_empty()));
         }
-        let rosters = proved.iter().map(|it| &it.roster).chain([&self.roster]);
-        let roster = rosters.max_by_key(|it| it.params().epoch).unwrap_or(&self.roster);
+        let roster = &self.roster;
         let rules = rules.map(|load| load(roster)).transpose()?;
         ensure!(
             rules.is_none() || !alerts.is_empty() || proved.is_empty(),

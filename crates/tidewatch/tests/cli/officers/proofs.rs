@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::gates::{adopt, documents, expect, expect_on_the_page, follow, level};
 use super::{decide, say, staffed};
-use crate::changes::pilot;
+use crate::changes::{enact, pilot, prepare_newcomer};
 use crate::gates::{ALERT, CLEAR, UNKNOWN, wait_for_answer};
 use crate::harness::{Program, Site};
 
@@ -248,4 +248,21 @@ fn a_forgery_is_false_where_the_rules_or_the_evidence_prove_that_and_no_true_doc
         let said = String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned();
         assert!(output.status.code() == Some(code) && said.contains(text), "{words}: {said}");
     }
+}
+
+#[test]
+fn an_alert_of_a_later_epoch_is_borne_out_by_evidence_and_is_not_called_false_without() {
+    let mut site = staffed();
+    adopt(&site, &level(0, 3));
+    site.write("first.toml", &site.read("roster.toml"));
+    let id = prepare_newcomer(&mut site);
+    site.start_node(id);
+    enact(&site, &format!("add node-{id}.toml"));
+    let _follower = follow(&site, "gate", "--logged-rules");
+    site.submit(0, "level=4");
+    let alert = documents(&site, "gate", 1).remove(0);
+    site.run("evidence r --out night.json", "");
+    site.run(&format!("verify --offline --roster first.toml gate/{alert} night.json"), "");
+    let alone = site.output(&format!("verify --offline --roster first.toml gate/{alert}"), "");
+    assert_eq!(alone.status.code(), Some(3), "{alone:?}");
 }
