@@ -33,6 +33,10 @@ impl Failure {
         Self { code, problem: Problem { error: error.to_string(), retry: true } }
     }
 
+    pub(crate) fn into_words(self) -> String {
+        self.problem.error
+    }
+
     pub(crate) fn unavailable(error: impl ToString) -> Self {
         Self::passing(StatusCode::SERVICE_UNAVAILABLE, error)
     }

@@ -62,7 +62,7 @@ pub(crate) fn spawn(
     }
     runtime.spawn(api.scanner.clone().spawn(api.log.clone(), api.archives.clone())?);
     runtime.spawn(pass_nonces_on);
-    api.surveyor.resume(runtime.handle());
+    api.surveyor.resume(runtime.handle(), api.statements_for_the_page());
     spawn_chores(&runtime, &api);
 
     let mut stopped = api.bridge.stopped.subscribe();

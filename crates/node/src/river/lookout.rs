@@ -17,7 +17,6 @@ use tidewatch_rules::dating::Dater;
 use tidewatch_rules::{Answer, Limits, Record, Rule, RuleState, Rules, Status, Take, Watch};
 use tidewatch_store::newest::Newest;
 use tidewatch_store::{ReadError, Reader};
-use tokio::runtime::Handle;
 
 use super::alerts::Alerts;
 use super::floods::Floods;
@@ -57,6 +56,8 @@ pub(crate) struct Lookout {
     pub(crate) alerts: Alerts,
     /// The file as the runs know it.
     text: Option<String>,
+    /// Under a file, the version of the log's rules that it was last held against, and one of those that it lacks.
+    compared: Option<(u32, Option<String>)>,
     pub(crate) status: Status,
     /// Why the rules may have missed something.
     pub(crate) fault: Option<String>,
@@ -103,9 +104,10 @@ impl Setting {
 }
 
 impl Lookout {
-    pub(crate) fn new(setting: Setting, log: Reader, runtime: Handle) -> Self {
+    pub(crate) fn new(setting: Setting, log: Reader, minutes: Minutes) -> Self {
         Self {
-            minutes: Minutes::new(runtime),
+            minutes,
+            compared: None,
             alerts: Alerts::at(setting.cache.with_extension("alerts"), log.clone()),
             floods: Floods::at(setting.cache.with_extension("high")),
             is_heir: false,
@@ -141,6 +143,7 @@ impl Lookout {
         };
         let loaded = loaded.and_then(|text| self.load(text, roster, size));
         self.fault = loaded.err().map(|why| format!("The rules cannot be run: {source}: {why}"));
+        self.fault = self.fault.take().or_else(|| self.difference_from_the_log(roster));
         self.give_way(size);
         if self.head.dater.end() < self.log.floor() {
             self.begin_anew(size, |_| true);
@@ -264,8 +267,26 @@ impl Lookout {
         }
         let behind = Vec::from_iter(cached.into_iter().map(|watch| (cache.next, watch)));
         self.back = (!behind.is_empty()).then(|| Run::new(cache.next, behind));
+        self.compared = None;
         (self.text, self.status, self.outgrown_at, self.is_heir) = (Some(text), status, None, true);
         Ok(())
+    }
+
+    /// Gates may follow the log's rules, so a file that lacks one of those must not show the river as calm.
+    fn difference_from_the_log(&mut self, roster: &Roster) -> Option<String> {
+        let (path, (text, _)) = self.setting.rules.as_ref().zip(self.minutes.book.rules())?;
+        let version = self.minutes.book.version();
+        if self.compared.as_ref().is_none_or(|(compared, _)| *compared != version) {
+            let logged = Rules::from_toml(text, roster).map_or(Vec::new(), |it| it.rules);
+            let lacking =
+                logged.into_iter().find(|it| self.rules().all(|own| own.condition() != it.condition()));
+            self.compared = Some((version, lacking.map(|it| it.name)));
+        }
+        let rule = self.compared.as_ref()?.1.as_ref()?;
+        Some(format!(
+            "This node runs {}, which lacks the rule `{rule}` as version {version} in the log has it. Take `rules` out of its config.",
+            path.display()
+        ))
     }
 
     fn keep_floods(&mut self) {

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, mpsc};
 
-use tidewatch_client::{Http, SealCache};
-use tidewatch_proof::{Act, Book, Effect, NodeId, Roster, SensorId, Statement, epoch_of};
+use futures_util::future::BoxFuture;
+use tidewatch_proof::{Act, Book, Dated, Effect, Roster, SensorId, Statement, epoch_of};
 use tidewatch_store::Reader;
 use tokio::runtime::Handle;
 
@@ -14,6 +14,8 @@ const RUN_ENTRIES: usize = 4_096;
 /// So many of each officer's newest statements are remembered. One stolen key then hides no other's.
 const SAID_MAX: usize = 500;
 
+/// Reads all the officers' entries, in the log's order, and checks that the archives have left none out.
+pub(crate) type Statements = Arc<dyn Fn() -> BoxFuture<'static, Result<Vec<Dated>, String>> + Send + Sync>;
 /// The book at an index, and all that has gone into it.
 type Fetched = (u64, (Book, Vec<Act>));
 
@@ -25,6 +27,7 @@ pub(crate) struct Minutes {
     /// The first index that the book has not had.
     next: u64,
     runtime: Handle,
+    statements: Statements,
     /// Brings the book up to an index below which the node has dropped its log.
     fetch: Option<mpsc::Receiver<Result<Fetched, String>>>,
     /// Why the last one failed.
@@ -32,9 +35,9 @@ pub(crate) struct Minutes {
 }
 
 impl Minutes {
-    pub(crate) fn new(runtime: Handle) -> Self {
+    pub(crate) fn new(runtime: Handle, statements: Statements) -> Self {
         let (book, said, reasons) = Default::default();
-        Self { book, said, reasons, next: 0, runtime, fetch: None, failure: None }
+        Self { book, said, reasons, next: 0, runtime, statements, fetch: None, failure: None }
     }
 
     /// Brings the book up to a seal's size, or says why it cannot yet.
@@ -82,19 +85,13 @@ impl Minutes {
         own.push_back(said);
     }
 
-    /// It asks as any client does, since an archive's word alone could leave a statement out.
     fn fetch(&mut self, roster: &Roster, end: u64) -> Result<Fetched, String> {
         let fetch = self.fetch.get_or_insert_with(|| {
-            let (roster, (reply, answer)) = (Arc::new(roster.clone()), mpsc::channel());
+            let (roster, (reply, answer), statements) =
+                (roster.clone(), mpsc::channel(), (self.statements)());
             self.runtime.spawn(async move {
-                let first = NodeId(rand::random_range(0..roster.params().nodes) as u16);
-                let reader = tidewatch_client::Reader::new(
-                    Http::new(roster.clone()),
-                    Arc::new(SealCache::new(roster)),
-                    first,
-                );
-                let statements = reader.statements_before(end).await.map_err(|error| error.to_string());
-                reply.send(statements.map(|it| (end, it.read(&reader.roster(), end))))
+                let read = |all: Vec<Dated>| (end, Book::of(&roster, all.iter().filter(|it| it.index < end)));
+                reply.send(statements.await.map(read))
             });
             answer
         });

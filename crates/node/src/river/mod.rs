@@ -7,7 +7,7 @@ mod floods;
 pub(crate) mod gauges;
 mod lookout;
 mod metrics;
-mod minutes;
+pub(crate) mod minutes;
 mod overview;
 mod said;
 mod seeker;

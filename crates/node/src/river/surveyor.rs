@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use super::lookout::{Lookout, Setting};
+use super::minutes::{Minutes, Statements};
 use super::seeker::Seeker;
 use super::{gauges, metrics, overview, shift};
 use crate::archives::Archives;
@@ -66,6 +67,8 @@ struct Sources {
     clock: Clock,
     bridge: Arc<Bridge>,
     setting: Setting,
+    /// Given before any request is served.
+    statements: OnceLock<Statements>,
 }
 
 struct Request {
@@ -89,11 +92,15 @@ struct Shift {
 impl Surveyor {
     pub(crate) fn new(node: &Node, log: Reader, archives: Arc<Archives>) -> Self {
         let (clock, bridge, setting) = (node.clock.clone(), node.bridge.clone(), Setting::of(&node.config));
-        Self { sources: Sources { log, archives, clock, bridge, setting }, requests: OnceLock::new() }
+        Self {
+            sources: Sources { log, archives, clock, bridge, setting, statements: OnceLock::new() },
+            requests: OnceLock::new(),
+        }
     }
 
     /// Starts the thread at once if the rules were at work before, so that they miss nothing which the node later drops.
-    pub(crate) fn resume(&self, runtime: &Handle) {
+    pub(crate) fn resume(&self, runtime: &Handle, statements: Statements) {
+        self.sources.statements.get_or_init(|| statements);
         if self.sources.setting.is_resumed() {
             self.requests.get_or_init(|| self.start(runtime.clone()));
         }
@@ -125,7 +132,9 @@ impl Surveyor {
 
 impl Shift {
     fn new(sources: Sources, runtime: Handle) -> Self {
-        let lookout = Lookout::new(sources.setting.clone(), sources.log.clone(), runtime.clone());
+        let statements = sources.statements.get().expect("the node has resumed its surveyor").clone();
+        let minutes = Minutes::new(runtime.clone(), statements);
+        let lookout = Lookout::new(sources.setting.clone(), sources.log.clone(), minutes);
         let seeker = Seeker::new(&sources.log, sources.archives.clone(), runtime);
         Self { sources, lookout, seeker, waiting: Vec::new(), seeking_since: None }
     }

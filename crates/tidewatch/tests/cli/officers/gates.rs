@@ -427,3 +427,24 @@ fn the_alert_of_a_lowered_threshold_is_dated_after_the_all_clear_before_it_with_
     }
     assert_eq!(site.output(&format!("verify --rules next.toml {}", paths[0][0]), "").status.code(), Some(3));
 }
+
+#[test]
+fn a_page_whose_file_lacks_a_rule_of_the_log_is_not_clear() {
+    let mut site = staffed();
+    adopt(&site, &level(0, 3));
+    site.write("own.toml", &site.read("next.toml").replace("'r'", "'another-name'"));
+    site.node(0).stop();
+    site.write("node-0/node.toml", &format!("rules = '../own.toml'\n{}", site.read("node-0/node.toml")));
+    site.start_node(0);
+    site.wait_until_serving();
+    site.submit(0, "level=2.5");
+    expect_on_the_page(&site, 0, "clear");
+
+    adopt(&site, &level(0, 2));
+    let river = || site.get(0, "/page/river.json");
+    let doubted = eventually(|| "a fault".into(), || Some(river()).filter(|it| it["fault"].is_string()));
+    assert!(doubted["fault"].as_str().unwrap().contains("lacks the rule `r`"), "{doubted}");
+    assert_eq!(doubted["rules"][0]["answer"], "unknown");
+    site.write("own.toml", &site.read("next.toml"));
+    expect_on_the_page(&site, 0, "alert");
+}

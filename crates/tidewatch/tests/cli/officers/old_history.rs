@@ -5,6 +5,7 @@ use tidewatch_proof::{Book, Change, Dated, LogTime, SensorId, SensorRecord, Sens
 
 use super::gates::{expect, expect_on_the_page, follow};
 use crate::gates::{ALERT, UNKNOWN};
+use crate::harness::eventually;
 use crate::retention::Guided;
 
 const RULES: &str = "sender = 'a@b'
@@ -62,4 +63,23 @@ fn a_new_follower_and_the_page_find_rules_and_a_suspension_that_every_node_has_d
     expect(site, &["end", "first"], ALERT, "gauge-0");
     expect_on_the_page(site, 0, "alert");
     assert_eq!(site.get(0, "/page/river.json")["rules"][0]["high"], serde_json::json!([0]));
+
+    // The log becomes private, and no node has a login at any other.
+    let (site, token) = (&mut guided.site, "0123456789abcdef0123456789abcdef");
+    site.shell(&format!("umask 077; echo {token} > tokens"));
+    for node in 0..4 {
+        site.node(node).stop();
+        let config = format!("node-{node}/node.toml");
+        site.write(&config, &format!("tokens = '../tokens'\n{}", site.read(&config)));
+        site.start_node(node as u16);
+    }
+    let river = || {
+        let request = ureq::get(format!("http://{}/page/river.json", site.address(0)));
+        let answer = request.header("authorization", format!("Bearer {token}")).call().ok()?;
+        serde_json::from_reader::<_, serde_json::Value>(answer.into_body().into_reader()).ok()
+    };
+    eventually(
+        || format!("the alert in {:?}", river()),
+        || river().filter(|it| it["rules"][0]["answer"] == "alert"),
+    );
 }
