@@ -1,7 +1,8 @@
 //! A gauge: takes values, signs them, and keeps them on disk until it holds their receipts.
 //!
 //! Rows go from a [`Source`] into the spool, and from the spool to the valley. Nothing takes a short cut between the
-//! two, so a row and its number are on disk before it is signed, and a backlog leaves in the order that it came.
+//! two, so a row and its number are on disk before it is signed. Live rows leave in the order that they came, and old
+//! ones between them, as far as the allowance has room.
 
 mod ahead;
 mod annex;
@@ -73,6 +74,25 @@ pub enum Error {
     /// Its input cannot be read.
     #[error("the input cannot be read: {0}")]
     Source(String),
+    /// It was stopped before all of an input that has an end was saved.
+    #[error(
+        "it was stopped with {waiting} rows waiting in the spool{}: {}",
+        if *.is_read { "" } else { " and its file not read to the end" },
+        if *.is_read { "any later run on that spool hands them in" } else { "keep the file, and give it again" }
+    )]
+    Stopped {
+        /// How many rows are stored, and have no receipt.
+        waiting: u64,
+        /// Whether all of the input is stored.
+        is_read: bool,
+    },
+    /// The live rows of an input that has an end are saved, and so many old ones would keep the next run off the spool.
+    #[error(
+        "its newest rows are saved, and {0} old ones wait in the spool, which take about {time} under the gauge's allowance: \
+         later runs hand them in, or raise the allowance with `tidewatch roster set-gauge`",
+        time = notice::roughly(*.1)
+    )]
+    OldRowsLeft(u64, Duration),
     /// A reading breaks a limit.
     #[error(transparent)]
     Sign(#[from] tidewatch_proof::Error),
@@ -108,6 +128,8 @@ pub struct Gauge {
     /// Since when the next row to hand in cannot be read.
     unreadable_since: Option<Instant>,
     inquiry: Inquiry,
+    /// Whether the input has had rows that were stored before.
+    has_passed_over: bool,
     confirmations: confirmations::Confirmations,
     /// The last receipt's, until the next work on the spool writes it.
     unkept_seal: Option<Seal>,
@@ -151,6 +173,7 @@ impl Gauge {
             asking: Arc::default(),
             unreadable_since: None,
             inquiry: Inquiry::default(),
+            has_passed_over: false,
             confirmations: Default::default(),
             unkept_seal: None,
             restored_at: 0,
@@ -185,16 +208,20 @@ impl Gauge {
     ) -> T {
         let spool = self.spool.clone();
         let unkept = self.unkept_seal.take().map(|seal| (self.folder.clone(), seal));
+        let allowance = self.reader.roster().sensor(self.sensor).and_then(|it| it.allowance);
         let job = move || {
             // If the disk refuses it, the next receipt's takes its place.
             unkept.iter().for_each(|(folder, seal)| _ = last_seal::write(folder, seal));
-            work(&mut spool.lock())
+            let mut spool = spool.lock();
+            spool.allow(allowance);
+            work(&mut spool)
         };
         let done = blocking(job).await;
         let mut spool = self.spool.lock();
         self.counts = spool.counts();
         if std::mem::take(&mut spool.has_passed_over) {
             self.inquiry.rely_on_log();
+            self.has_passed_over = true;
         }
         for mut notice in spool.notices.drain(..) {
             if let Notice::Kept(path) | Notice::NotKept(path) = &mut notice {

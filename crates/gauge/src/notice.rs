@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
 use tidewatch_client::{ReadError, Trouble};
@@ -14,6 +15,9 @@ const HOLE: &str =
     "and a row is missing: signing a gap. If rows come less often, declare their `rain.period`";
 const DOUBTED: &str = "between gaps, so that it can raise an alert and end none";
 const REFUSED: &str = "the input is refused, so only what the spool holds is handed in";
+const ASKING: &str = "the spool is new, so nothing is signed until the valley gives the last number";
+const SHARE: &str = "it has had its share of the free room, so move it away";
+const UNCONFIRMED: &str = "waiting for the valley to show that it has the rows that came before";
 const TAKEN: &str = "the log holds something else for number";
 const COPY: &str = "is this spool an old copy, or is the key in use elsewhere?";
 const CONFLICT: &str = "though another value has the same time: unless it is a correction, set the logger's clock \
@@ -24,6 +28,12 @@ const UNSHOWN: &str = "too few nodes answer to show that the roster is current, 
 
 const IMPORTED: &str = "signing rows as an import, which moves no gate: they are dated far back, and span more time than \
     has passed since the last reading. The last rows stay live, since a clock may have been reset. To import those too, give --import";
+
+const SET_BACK: &str = "more rows wait than the gauge's allowance can carry at once: signing the newest first, behind a gap, \
+    and the earlier ones afterwards as an import, which moves no gate";
+
+const OLD_ROWS: &str = "under the gauge's allowance, which `tidewatch roster set-gauge` can raise. Live rows go first, so \
+    once the file is read you may stop an import and start the usual gauge, which goes on with it";
 
 /// Something that happened. A healthy gauge gives only [`Notice::Saved`] and [`Notice::Listening`].
 #[derive(Debug)]
@@ -79,6 +89,10 @@ pub enum Notice {
     Repeated(Timestamp),
     /// Rows are signed as an import, though nobody has said that they are one. It is said once.
     Imported,
+    /// A backlog is more than the allowance can carry, so its earliest rows go later, as an import. It is said once.
+    SetBack,
+    /// So many old rows are to be signed, which takes about this long under the gauge's allowance.
+    OldRows(u64, Duration),
     /// The spool is new, and the valley has not yet said which number comes next.
     Asking(ReadError),
     /// Retired keys may have forged its receipts, since too few nodes have shown the roster to be current. It is said once.
@@ -156,8 +170,7 @@ impl fmt::Display for Notice {
             Self::Skipped { place, why } => write!(f, "skipped {place}: {why}"),
             Self::Kept(path) => write!(f, "rows that cannot be signed are kept in {}", path.display()),
             Self::NotKept(path) => {
-                let why = "it has had its share of the free room, so move it away";
-                write!(f, "rows that cannot be signed are NOT kept in {} for now: {why}", path.display())
+                write!(f, "rows that cannot be signed are NOT kept in {} for now: {SHARE}", path.display())
             }
             Self::Resumed(lines) => {
                 write!(f, "going on after line {lines}, up to which this file was read before")
@@ -172,9 +185,12 @@ impl fmt::Display for Notice {
             }
             Self::Repeated(time) => write!(f, "passing over rows that came before, such as that of {time}"),
             Self::Imported => f.write_str(IMPORTED),
+            Self::SetBack => f.write_str(SET_BACK),
+            Self::OldRows(rows, time) => {
+                write!(f, "{rows} old rows will take about {} {OLD_ROWS}", roughly(*time))
+            }
             Self::Asking(error) => {
-                let why = "the spool is new, so nothing is signed until the valley gives the last number";
-                write!(f, "{why}: {error}")
+                write!(f, "{ASKING}: {error}")
             }
             Self::RosterUnshown => f.write_str(UNSHOWN),
             Self::HeldUp { waiting, full, trouble } => {
@@ -192,12 +208,16 @@ impl fmt::Display for Notice {
                 "the valley was restored without numbers {from} to {to}, which it had saved: \
                  handing in again the {kept} that the spool still has, and signing a gap"
             ),
-            Self::Unconfirmed(error) => {
-                write!(f, "waiting for the valley to show that it has the rows that came before: {error}")
-            }
+            Self::Unconfirmed(error) => write!(f, "{UNCONFIRMED}: {error}"),
             Self::Renumbered { from, to } => {
                 write!(f, "{TAKEN} {from}, so that reading is now number {to}: {COPY}")
             }
         }
     }
+}
+
+/// In whole minutes, unless it is under two.
+pub(crate) fn roughly(time: Duration) -> String {
+    let seconds = time.as_secs() as i64;
+    format!("{:#}", SignedDuration::from_secs(if seconds < 120 { seconds } else { seconds / 60 * 60 }))
 }

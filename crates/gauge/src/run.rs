@@ -15,7 +15,7 @@ use crate::ahead::Ahead;
 use crate::decode::Declaration;
 use crate::delivery::Delivery;
 use crate::source::{Outlet, Source, Start};
-use crate::spool::{Spool, is_full, skipped};
+use crate::spool::{Old, Spool, is_full, skipped};
 use crate::{Error, Gauge, Notice, migrate};
 
 /// The most deliveries that share a commit.
@@ -34,6 +34,8 @@ const RETRY_PERIOD: Duration = Duration::from_secs(1);
 const TEND_PERIOD: Duration = Duration::from_secs(60);
 /// A gauge says that it is held up after the first of these, and again after each second.
 const HELD_UP: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(60));
+/// A run that is no import waits so long for old rows at most, since it keeps the next download off the spool.
+const OLD_PATIENCE: Duration = Duration::from_secs(600);
 
 const IS_BEHIND: &str =
     "has not signed its sensor's last reading: if it is an old copy, the rows since then may be logged again";
@@ -41,12 +43,20 @@ const IS_BEHIND: &str =
 /// The sensor's last entry, if it has any.
 type Last = Option<Entry>;
 
+enum Ending {
+    /// The input has ended, and all of it is saved.
+    Saved,
+    Stopped,
+}
+
 /// The gauge's end of its source.
 struct Inlet {
     deliveries: Receiver<Delivery>,
     is_open: bool,
     /// Whether the gauge may give up on a full disk.
     can_wait: bool,
+    /// Whether it is said to hold old records.
+    is_import: bool,
     /// What has been delivered and is not stored yet, and why not.
     held: Vec<Delivery>,
     no_room: Option<io::Error>,
@@ -80,41 +90,82 @@ impl Gauge {
         };
         let (outlet, deliveries, stop_source) = Outlet::new();
         let (source, can_wait, start) = self.with_spool(start).await?;
+        let is_import = matches!(source, Source::Import(_));
+        let is_file = can_wait && !matches!(source, Source::Mqtt(_) | Source::Device(_));
         tokio::spawn(source.run(start, outlet));
-        let mut inlet =
-            Inlet { deliveries, is_open: true, can_wait, held: Vec::new(), no_room: None, refusal: None };
+        let (held, no_room, refusal) = (Vec::new(), None, None);
+        let mut inlet = Inlet { deliveries, is_open: true, can_wait, is_import, held, no_room, refusal };
 
         let worked = self.work(&mut inlet, stop).await;
+        let is_read = !inlet.is_open && inlet.held.is_empty();
         // A pipe usually ends with its reader, so what is in it must reach the intake even if the store has failed.
         stop_source.send_replace(true);
         let is_sound = !matches!(&worked, Err(Error::Spool(error)) if !is_full(error));
         let finished = self.finish(&mut inlet, is_sound).await;
-        worked.and(finished)
+        let ending = worked.and_then(|ending| finished.map(|()| ending))?;
+        let waiting = self.counts.waiting + if self.awaits_old(&inlet) { self.counts.old.rows } else { 0 };
+        match ending {
+            Ending::Stopped if if is_read { waiting > 0 } else { is_file } => {
+                Err(Error::Stopped { waiting, is_read })
+            }
+            Ending::Stopped | Ending::Saved => Ok(()),
+        }
     }
 
-    async fn work(&mut self, inlet: &mut Inlet, stop: impl Future<Output = ()>) -> Result<(), Error> {
+    /// Whether rows of this input may be among those that are set back.
+    fn awaits_old(&self, inlet: &Inlet) -> bool {
+        let old = self.counts.old;
+        old.rows > 0 && (inlet.is_import || old.has_new || old.has_unstated && self.has_passed_over)
+    }
+
+    /// How a run ends whose live rows are saved. `None` if it goes on.
+    fn ending(&self, inlet: &mut Inlet) -> Option<Result<Ending, Error>> {
+        if inlet.is_open || !self.inquiry.is_settled() || self.confirmations.are_awaited() {
+            return None;
+        }
+        if !self.awaits_old(inlet) {
+            return Some(inlet.refusal.take().map_or(Ok(Ending::Saved), |why| Err(Error::Source(why))));
+        }
+        let time = self.counts.old.time.filter(|&time| time > OLD_PATIENCE && !inlet.is_import)?;
+        Some(Err(Error::OldRowsLeft(self.counts.old.rows, time)))
+    }
+
+    /// Says how long old rows will take, if that is long, and again whenever they have doubled.
+    fn tell_of_old(&mut self, told: &mut u64) {
+        let Old { rows, expected, time, .. } = self.counts.old;
+        if rows == 0 {
+            *told = 0;
+        } else if let Some(time) = time.filter(|&time| time > HELD_UP.0 && expected > 2 * *told) {
+            *told = expected;
+            (self.tell)(Notice::OldRows(expected, time));
+        }
+    }
+
+    async fn work(&mut self, inlet: &mut Inlet, stop: impl Future<Output = ()>) -> Result<Ending, Error> {
         let (mut stop, mut asking, mut has_told) = (pin!(stop), Some(self.ask(Duration::ZERO)), false);
         let (mut held_up_at, mut tend_at) = (Instant::now() + HELD_UP.0, Instant::now() + TEND_PERIOD);
         let (mut retry_at, mut is_held_up) = (Instant::now(), false);
-        let mut ahead = Ahead::default();
+        let (mut ahead, mut told_old) = (Ahead::default(), 0);
         loop {
             if asking.is_none() {
                 self.mind_restores().await?;
                 self.mind_confirmations();
                 self.hand_in().await?;
                 self.inquire(!inlet.is_open, is_held_up);
+                self.tell_of_old(&mut told_old);
             }
             let is_drained = asking.is_none() && self.counts.waiting == 0;
             let is_idle = is_drained && inlet.no_room.is_none();
-            if is_idle && !inlet.is_open && self.inquiry.is_settled() && !self.confirmations.are_awaited() {
-                return inlet.refusal.take().map_or(Ok(()), |why| Err(Error::Source(why)));
+            if is_idle && let Some(ending) = self.ending(inlet) {
+                return ending;
             }
+            let has_old = self.counts.old.rows > 0;
             // Outcomes are left while a reading waits for a new number, which no later row may take.
             let is_full = inlet.no_room.is_some() || !self.outcomes.is_empty();
             // An old spool may be a stale copy, so it gives no number while it is asking.
             let takes_more = inlet.is_open && !is_full && (asking.is_none() || self.counts.is_new);
             tokio::select! {
-                () = &mut stop => return Ok(()),
+                () = &mut stop => return Ok(Ending::Stopped),
                 count = inlet.deliveries.recv_many(&mut inlet.held, DELIVERIES_MAX), if takes_more => {
                     inlet.is_open = count > 0;
                     self.take(inlet).await?;
@@ -135,11 +186,11 @@ impl Gauge {
                 }
                 () = self.confirmations.answer() => self.tell_of_confirmations(),
                 answer = self.inquiry.answer() => self.take_answer(answer, !inlet.is_open).await?,
-                () = sleep_until(retry_at), if !is_idle => {
+                () = sleep_until(retry_at), if !is_idle || has_old => {
                     retry_at = Instant::now() + RETRY_PERIOD;
                     self.retry(inlet, &mut ahead).await?;
                     // Only handing in the backlog makes room.
-                    if let Some(error) = inlet.no_room.take_if(|_| is_drained && inlet.can_wait) {
+                    if let Some(error) = inlet.no_room.take_if(|_| is_drained && !has_old && inlet.can_wait) {
                         return Err(error.into());
                     }
                     if Instant::now() >= held_up_at {
@@ -250,6 +301,7 @@ impl Gauge {
                     Delivery::Notice(notice) => {
                         if matches!(notice, Notice::Resumed(_)) {
                             self.inquiry.rely_on_log();
+                            self.has_passed_over = true;
                         }
                         (self.tell)(notice);
                     }

@@ -39,10 +39,10 @@ pub struct Settings {
     #[arg(long, value_name = "FILE", group = "source")]
     pub(crate) file: Option<PathBuf>,
     /// Its logger only adds to that file, so go on behind what an earlier start has read
-    #[arg(long, requires = "file")]
+    #[arg(long, requires = "file", conflicts_with_all = ["follow", "port", "topic", "modbus"])]
     pub(crate) growing: bool,
     /// That file holds old records, so sign them as an import, which moves no gate
-    #[arg(long, requires = "file", conflicts_with = "growing")]
+    #[arg(long, requires = "file", conflicts_with_all = ["growing", "follow", "port", "topic", "modbus"])]
     #[serde(skip)]
     import: bool,
     /// Read this file or named pipe as it grows, through rotation and truncation

@@ -23,6 +23,8 @@ const LISTED_MAX: usize = 10;
 pub struct Backlog {
     /// How many readings have no receipt.
     pub waiting: u64,
+    /// How many of them are old, and go as imports whenever no live one waits.
+    pub old: u64,
     /// How many more lines have been read from a pipe or port, and could not be stored yet.
     pub reserved: u64,
     /// The oldest few readings, of those that have numbers.
@@ -42,7 +44,9 @@ impl Backlog {
         }
         let state = hint.apply(state.unwrap_or_default(), &mirror);
         let reserved = intake::count_lines(folder, state.hot.id, state.hot.reads);
-        let mut backlog = Self { waiting: state.hot.queue.waiting(), reserved, oldest: Vec::new() };
+        let later = state.hot.later.count();
+        let waiting = state.hot.queue.waiting() + later;
+        let mut backlog = Self { waiting, old: later, reserved, oldest: Vec::new() };
         for (row, number) in state.hot.queue.rows().take(LISTED_MAX) {
             if let Some(row) = state.rows_from(&mirror, row).unwrap_or_default().into_iter().next() {
                 backlog.list(SensorId(state.hot.sensor), number, row.0.sample);
@@ -74,13 +78,17 @@ impl Backlog {
 impl fmt::Display for Backlog {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} waiting", self.waiting)?;
+        if self.old > 0 {
+            write!(f, ", of which {} are old and give way to live ones", self.old)?;
+        }
         if self.reserved > 0 {
             write!(f, ", and {} in the reserve", self.reserved)?;
         }
-        for Reading { number, time_ms, measurements, .. } in &self.oldest {
+        for reading @ Reading { number, time_ms, .. } in &self.oldest {
             let time = i64::try_from(*time_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
             write!(f, "\n  number {number}  {:.0} ", time.unwrap_or(Timestamp::MAX))?;
-            measurements.iter().try_for_each(|measurement| write!(f, " {measurement}"))?;
+            reading.values().iter().try_for_each(|measurement| write!(f, " {measurement}"))?;
+            f.write_str(if reading.is_import() { "  (import)" } else { "" })?;
         }
         match self.waiting.saturating_sub(self.oldest.len() as u64) {
             more @ 1.. if !self.oldest.is_empty() => write!(f, "\n  and {more} more"),

@@ -203,7 +203,7 @@ fn key(it: &Measurement) -> Key {
 
 /// The pages that are kept only as this memory.
 pub(super) fn remembered(state: &State) -> impl Iterator<Item = (&Leaf, Span)> {
-    let logged = state.cold.leaves.iter().filter(|leaf| !state.hot.queue.needs(&leaf.rows));
+    let logged = state.cold.leaves.iter().filter(|leaf| !state.hot.needs(&leaf.rows));
     logged.filter_map(|leaf| Some((leaf, leaf.dated?)))
 }
 

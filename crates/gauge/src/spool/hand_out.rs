@@ -52,6 +52,10 @@ impl Spool {
     /// Hands out up to `limit` more rows or packs. A page that cannot be read is an error, unless the caller `gives_up` on it.
     pub(crate) fn hand_out(&mut self, limit: u64, gives_up: bool) -> io::Result<Vec<Held>> {
         self.give_numbers(limit)?;
+        match (self.signing)(self.state.hot.later.count()) {
+            Signing::Held => {}
+            signing => self.number_old(signing == Signing::Packed)?,
+        }
         self.drop_stale_step()?;
         let (mut all, mut page) = (Vec::new(), Page { rows: 0..0, stored: Vec::new(), loss: Loss::Damaged });
         for run in self.next_entries(limit as usize) {
@@ -79,7 +83,7 @@ impl Spool {
         }
         if signing == Signing::Packed {
             let mut next = self.state.clone();
-            next.pack(&self.mirror);
+            self.number_live(&mut next, None);
             match self.commit(next, 0) {
                 // Numbers alone take no room, so a full disk can still be drained.
                 Err(error) if is_full(&error) => {}
@@ -87,7 +91,7 @@ impl Spool {
             }
         }
         let mut next = self.state.clone();
-        next.hot.queue.number(NUMBERED_MAX.max(self.handed + limit));
+        self.number_live(&mut next, Some(NUMBERED_MAX.max(self.handed + limit)));
         self.commit(next, 0)
     }
 
@@ -163,13 +167,20 @@ impl Spool {
 
     /// Lets go of the first thing that was handed out.
     pub(crate) fn settle(&mut self, held: &Held) {
+        let mut last = 0;
         for _ in held.numbers() {
             self.handed -= 1;
             let run = self.state.hot.queue.pop();
+            last = run.row;
             self.state.forget_step(run.row);
             if matches!(held, Held::Gap { loss: Loss::Unread, .. }) {
                 self.state.hot.queue.keep_unread(run);
             }
+        }
+        match held {
+            Held::Reading { sample, .. } => self.note_saved(last, 1, Some(sample.time_ms)),
+            Held::Pack { pack, .. } => self.note_saved(last, pack.count() as u64, None),
+            Held::Gap { .. } => self.note_saved(last, 1, None),
         }
     }
 

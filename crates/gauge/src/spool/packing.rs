@@ -1,30 +1,25 @@
 //! Numbering the next rows, and dividing them into [packs](super::packs).
 
+use std::ops::Range;
+
 use tidewatch_proof::Pack;
 
 use super::mirror::Mirror;
+use super::rows::Stored;
 use super::state::State;
-use crate::decode::Sample;
 
-/// About the most rows that one commit packs.
-const BATCH_ROWS: usize = 8_192;
-/// The most entries that it makes of them. Each takes a byte of the head.
+/// The most entries that one commit makes. Each takes a byte of the head.
 const BATCH_ENTRIES_MAX: usize = 256;
 
 impl State {
-    /// Gives the next rows their numbers, and divides them into packs. Rows that cannot be read are in none.
-    pub(super) fn pack(&mut self, mirror: &Mirror) {
+    /// Gives up to so many rows their numbers, and divides them into packs. Rows that cannot be read are in none.
+    pub(super) fn pack(&mut self, mirror: &Mirror, limit: u64) {
         let Some(last) = self.hot.queue.last else { return };
-        let (mut rows, mut readings) = (self.hot.queue.unnumbered.clone(), Vec::new());
-        while !rows.is_empty() && readings.len() < BATCH_ROWS {
-            let mut page = self.rows_from(mirror, rows.start).unwrap_or_default().into_iter();
-            for _ in rows.start..self.page_end(rows.start) {
-                let lost = Sample { time_ms: 0, measurements: Vec::new() };
-                let sample = page.next().map_or(lost, |row| row.0.sample);
-                readings.push(self.reading(last + 1 + readings.len() as u64, sample));
-            }
-            rows.start = self.page_end(rows.start);
-        }
+        let Range { start, end } = self.hot.queue.unnumbered;
+        let rows = self.rows_within(mirror, start..end.min(start.saturating_add(limit))).zip(last + 1..);
+        let readings = Vec::from_iter(
+            rows.map(|((_, row), number)| self.reading(number, row.unwrap_or(Stored::GAP).0.sample)),
+        );
         let (mut counts, mut taken) = (Vec::new(), 0);
         while taken < readings.len() && counts.len() < BATCH_ENTRIES_MAX {
             // A first step must wait for the rows before it.

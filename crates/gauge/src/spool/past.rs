@@ -10,8 +10,12 @@ use crate::delivery::Delivery;
 
 impl State {
     pub(super) fn push_import(&mut self, row: Row) {
-        self.push(Stored(row));
-        self.make_import(self.hot.tail.len() - 1);
+        let row = Stored(row);
+        let is_marked = row.is_import();
+        self.push(row);
+        if !is_marked {
+            self.make_import(self.hot.tail.len() - 1);
+        }
     }
 
     /// Makes imports of those of these rows that cannot be new, and tells whether there were any.

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::{Kind, Measurement};
+use tidewatch_proof::{Kind, Measurement, Reading};
 
 use super::mirror::{Draft, Mirror};
 use super::page::{Link, PAGE_BYTES};
@@ -58,6 +58,10 @@ impl Stored {
     /// The time that it brought with it.
     pub(super) fn date(&self) -> Option<u64> {
         self.0.is_dated.then_some(self.0.sample.time_ms)
+    }
+
+    pub(super) fn is_import(&self) -> bool {
+        self.0.sample.measurements.last() == Some(&Reading::IMPORT)
     }
 
     fn kinds(&self) -> impl Iterator<Item = Kind> {

@@ -8,13 +8,13 @@ const BATCH_PAGES: usize = 64;
 impl Spool {
     /// Whether any page has rows that wait.
     pub(super) fn needs_scrubbing(&self) -> bool {
-        self.state.hot.queue.waiting() > self.state.hot.tail.len() as u64
+        self.state.hot.queue.waiting() + self.state.hot.later.count() > self.state.hot.tail.len() as u64
     }
 
     /// Reads the next few of those pages, and of the index.
     pub(crate) fn scrub(&mut self) {
         let mut links = self.mirror.links();
-        for logged in self.state.cold.leaves.iter().filter(|leaf| !self.state.hot.queue.needs(&leaf.rows)) {
+        for logged in self.state.cold.leaves.iter().filter(|leaf| !self.state.hot.needs(&leaf.rows)) {
             links.remove(&logged.link);
         }
         self.mirror.drop_cache().ok();

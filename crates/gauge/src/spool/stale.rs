@@ -28,6 +28,7 @@ impl Spool {
     pub(crate) fn meet_log(&mut self, last: Option<&Entry>) -> io::Result<bool> {
         let (number, given) = (last.map_or(0, Entry::number), self.state.hot.queue.last);
         let foreign = last.filter(|_| Some(number) > given);
+        self.note_foreign(foreign, given.is_none());
         match foreign.filter(|_| self.rain.is_counter) {
             Some(_) if given.is_none() => {
                 self.state.push_gap();
@@ -138,5 +139,6 @@ fn has_step(row: &Row) -> bool {
 }
 
 fn may_have_rain(entry: &Entry) -> bool {
-    entry.is_gap() || entry.readings().flat_map(|it| it.measurements).any(|it| it.kind == Kind::RAIN)
+    let live = entry.readings().filter(|it| !it.is_import());
+    entry.is_gap() || live.flat_map(|it| it.measurements).any(|it| it.kind == Kind::RAIN)
 }

@@ -12,15 +12,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Reading, SensorId};
 
 use super::blob::{Blob, PADDING, Walk};
+use super::credit::Credit;
 use super::doubt::Doubt;
 use super::given::Given;
 use super::is_full;
+use super::later::Later;
 use super::mirror::{Draft, Mirror, ROOT_BYTES};
 use super::old_records::OldRecords;
 use super::packs::Packs;
@@ -104,6 +107,8 @@ pub(super) struct Hot {
     /// Whether the log may have later rain than the totals from which those were counted.
     pub(super) are_steps_stale: bool,
     pub(super) doubt: Doubt,
+    pub(super) later: Later,
+    pub(super) credit: Credit,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -169,8 +174,7 @@ impl State {
         if is_crowded || was_paged || self.cold != last.cold {
             return self.save_with_pages(mirror, slack, is_crowded);
         }
-        if self.has_excess_pages(mirror)
-            || self.cold.leaves.iter().any(|it| is_stray(it, &self.hot.queue, mirror))
+        if self.has_excess_pages(mirror) || self.cold.leaves.iter().any(|it| is_stray(it, &self.hot, mirror))
         {
             match self.clone().save_with_pages(mirror, slack, false) {
                 // Tidying can wait. The numbers that drain a full disk cannot, and the head alone takes no room.
@@ -188,7 +192,7 @@ impl State {
                 (mirror.pages_possible()? / 8).min(spare_pages_max(mirror) as u64) as usize
             );
         }
-        let is_outlying = |leaf: &Leaf| is_stray(leaf, &self.hot.queue, mirror);
+        let is_outlying = |leaf: &Leaf| is_stray(leaf, &self.hot, mirror);
         let mut draft = mirror.draft();
         for leaf in Arc::make_mut(&mut self.cold).leaves.iter_mut().filter(|leaf| is_outlying(leaf)) {
             leaf.link = draft.move_down(leaf.link);
@@ -210,7 +214,7 @@ impl State {
 
     /// How many pages are kept only against a restore.
     fn spare_pages(&self) -> usize {
-        self.cold.leaves.iter().filter(|leaf| is_spare(leaf, &self.hot.queue)).count()
+        self.cold.leaves.iter().filter(|leaf| is_spare(leaf, &self.hot)).count()
     }
 
     /// A page or two too many are not worth writing the index for.
@@ -222,7 +226,7 @@ impl State {
     pub(super) fn limit_spare_pages(&mut self, limit: usize) {
         if let excess @ 1.. = self.spare_pages().saturating_sub(limit) {
             let leaves = &mut Arc::make_mut(&mut self.cold).leaves;
-            leaves.extract_if(.., |leaf| is_spare(leaf, &self.hot.queue)).take(excess).for_each(drop);
+            leaves.extract_if(.., |leaf| is_spare(leaf, &self.hot)).take(excess).for_each(drop);
         }
     }
 
@@ -245,6 +249,22 @@ impl State {
             return Ok(Vec::new());
         };
         Ok(leaf.read(mirror)?.map_or(Vec::new(), |mut rows| rows.split_off((row - leaf.rows.start) as usize)))
+    }
+
+    /// Each of these rows, which is `None` if it is lost or cannot be read.
+    pub(super) fn rows_within<'a>(
+        &'a self,
+        mirror: &'a Mirror,
+        rows: Range<u64>,
+    ) -> impl Iterator<Item = (u64, Option<Stored>)> + 'a {
+        let (mut page, mut end) = (Vec::new().into_iter(), 0);
+        rows.map(move |row| {
+            if row >= end {
+                (page, end) =
+                    (self.rows_from(mirror, row).unwrap_or_default().into_iter(), self.page_end(row));
+            }
+            (row, page.next())
+        })
     }
 
     /// The first row behind this one that is in another page.
@@ -297,14 +317,14 @@ impl State {
 }
 
 /// Whether it is a spare page that keeps the files from shrinking.
-fn is_stray(leaf: &Leaf, queue: &Queue, mirror: &Mirror) -> bool {
-    mirror.is_outlying(leaf.link) && is_spare(leaf, queue)
+fn is_stray(leaf: &Leaf, hot: &Hot, mirror: &Mirror) -> bool {
+    mirror.is_outlying(leaf.link) && is_spare(leaf, hot)
 }
 
 fn spare_pages_max(mirror: &Mirror) -> usize {
     mirror.spare_pages_max.unwrap_or(SPARE_PAGES_MAX)
 }
 
-fn is_spare(leaf: &Leaf, queue: &Queue) -> bool {
-    leaf.dated.is_none() && !queue.needs(&leaf.rows)
+fn is_spare(leaf: &Leaf, hot: &Hot) -> bool {
+    leaf.dated.is_none() && !hot.needs(&leaf.rows)
 }

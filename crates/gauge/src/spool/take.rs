@@ -14,7 +14,7 @@ use super::old_records::{FAR_BACK_MS, Suspect};
 use super::rain::Rain;
 use super::rows::Stored;
 use super::state::State;
-use super::{NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
+use super::{Counts, NUMBERED_MAX, SLACK_PAGES, Spool, is_full};
 use crate::decode::{BadInput, Lost, Missing, Refusal, Row, Sample};
 use crate::delivery::{Delivery, Progress, Rows, Saved};
 use crate::source::{boot, input_id};
@@ -52,9 +52,12 @@ impl Batch {
 impl Spool {
     /// Stores all of these deliveries. If the disk or the spool is full, it stores none.
     pub(crate) fn take(&mut self, deliveries: &[Delivery]) -> io::Result<()> {
-        if self.counts().waiting >= WAITING_MAX {
+        let last = deliveries.iter().rev().find_map(Delivery::message).map(|message| &message.rows);
+        let Counts { waiting, old, .. } = self.counts();
+        if waiting + if last.is_some_and(|rows| rows.are_imported) { old.rows } else { 0 } >= WAITING_MAX {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        last.into_iter().for_each(|rows| self.expect_more(rows));
         loop {
             match self.take_into(self.state.clone(), deliveries, SLACK_PAGES) {
                 Err(error) if is_full(&error) && self.make_room()? => {}
@@ -90,7 +93,7 @@ impl Spool {
         let has_imports = next.find_imports(&batch.suspects, deliveries, now_ms);
         let left_out = self.queue_refused(&mut next, batch.refused.as_bytes())?;
         if self.signing_of(&next.hot.queue) == Signing::Alone {
-            next.hot.queue.number(NUMBERED_MAX);
+            self.number_live(&mut next, Some(NUMBERED_MAX));
         }
         if next != self.state {
             self.limit_memory(&mut next)?;

@@ -152,7 +152,7 @@ fn add_to_a_file_between_starts(fourth: &str) {
     site.write("rows.csv", "time,level\n1700000001,1\n1700000002,2\n");
     let mut gauge = start(&site);
     eventually(|| "both rows".into(), || (waiting(&site) == 2).then_some(()));
-    gauge.stop();
+    gauge.stop_unsaved();
     restart_nodes(&mut site);
     // Before all is saved and after, with nothing new, and behind a last row that had no newline.
     for more in ["1700000003,3\n", "", &format!("1700000004,{fourth}"), "\n1700000005,5\n"] {
@@ -215,7 +215,7 @@ fn a_file_that_is_said_to_grow_is_logged_once() {
     let start = |site: &Site| site.spawn(&format!("{GAUGE} --file rows.csv --growing"));
     let mut gauge = start(&site);
     eventually(|| "both rows".into(), || (waiting(&site) == 2).then_some(()));
-    gauge.stop();
+    gauge.stop_unsaved();
     File::options()
         .append(true)
         .open(site.path("rows.csv"))
@@ -243,7 +243,7 @@ fn a_file_of_the_kernels_is_a_new_input_each_time() {
             File::open(path).unwrap(),
         );
         eventually(|| format!("reading {count}"), || (waiting(&site) == count).then_some(()));
-        gauge.stop();
+        gauge.stop_unsaved();
     }
 }
 

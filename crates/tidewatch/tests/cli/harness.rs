@@ -394,6 +394,12 @@ impl Program {
         assert!(self.exit_code() == Some(1) && self.has_said("skipped 1 of"), "{:#?}", self.lines());
     }
 
+    /// [Stops](Self::stop) a gauge before its file is saved, which its exit code must show.
+    pub(crate) fn stop_unsaved(&mut self) {
+        self.signal(Signal::TERM);
+        assert!(self.exit_code() == Some(1) && self.has_said("it was stopped with"), "{:#?}", self.lines());
+    }
+
     pub(crate) fn has_ended(&mut self) -> bool {
         self.child.try_wait().expect("it is ours").is_some()
     }

@@ -3,7 +3,9 @@
 use serde_json::Value;
 use tidewatch_follower::state::Clocks;
 
+use crate::changes::{enact, pilot};
 use crate::gates::{ALERT, CLEAR, wait_for_answer};
+use crate::gauges::waiting;
 use crate::harness::{Program, Site, eventually};
 
 const GAUGE: &str = "gauge --key sensors/0.key --spool spool --file";
@@ -22,7 +24,10 @@ fn give(site: &Site, ago_s: u64, levels: &[f64], options: &str) -> String {
 
 /// A gate that is clear.
 fn low_river() -> (Site, Program) {
-    let site = Site::start();
+    low_river_at(Site::start())
+}
+
+fn low_river_at(site: Site) -> (Site, Program) {
     let rule = "name = 'gate'\ngauges = { gauge-0 = 0 }\nkind = 'level'\nabove = 2.5\nsilent_after = '20m'";
     site.write("rules.toml", &format!("sender = 'a@b'\n[[rule]]\n{rule}"));
     let follower = site.spawn("follow --rules rules.toml --state state");
@@ -63,7 +68,10 @@ fn last_years_flood_raises_no_alert_though_nobody_says_that_it_is_an_import() {
     let (site, _follower) = low_river();
     let levels = Vec::from_iter((0..20_000).map(|row| if row < 19_999 { 3.4 } else { 1.0 }));
     assert_eq!(give(&site, YEAR_S, &levels, " --pack").matches("give --import").count(), 1);
-    assert_eq!(imports(&site), [&[false; 4][..], &[true; 19_999], &[false]].concat());
+    let marks = imports(&site);
+    assert_eq!((marks.len(), marks.iter().filter(|&&it| it).count()), (20_004, 19_999));
+    let lines = site.run("tail --from 0 --once", "");
+    assert!(lines.lines().all(|line| line.contains("level=3.4") == line.contains("(import)")));
     assert_eq!(changes(&site), 0);
 }
 
@@ -134,4 +142,44 @@ fn last_years_flood_raises_no_alert_in_rows_that_have_no_room_for_the_word() {
     assert_eq!(site.run("tail --from 0 --once --format csv", "").matches(",kind1").count(), 60);
     site.write("again.csv", &site.read("wide.csv"));
     assert!(site.run(&format!("{GAUGE} again.csv"), "").is_empty(), "its rows are known again");
+}
+
+/// The old rows take nine hours.
+#[test]
+fn a_flood_passes_an_import_that_was_stopped_and_a_long_file_that_a_new_spool_reads_again() {
+    for is_stated in [true, false] {
+        let site = pilot();
+        enact(&site, "set-gauge 0 --allowance 3600");
+        let (site, _follower) = low_river_at(site);
+        let now_s = Clocks::now().time_ms / 1_000;
+        let rows = (0..30_000).map(|row| format!("{},1.1\n", now_s - YEAR_S + 900 * row));
+        site.write("old.csv", &format!("time,level\n{}", String::from_iter(rows)));
+        std::fs::remove_dir_all(site.path("spool")).expect("a spool");
+        if is_stated {
+            let mut import = site.spawn(&format!("{GAUGE} old.csv --import"));
+            import.wait_for("old rows will take about ");
+            eventually(|| "the rows".into(), || (waiting(&site) > 29_000).then_some(()));
+            import.stop_unsaved();
+            assert!(site.run("backlog spool", "").contains("are old and give way to live ones"));
+            site.write("old.csv", "time,level\n");
+        }
+        site.write("old.csv", &format!("{}{},3.9\n", site.read("old.csv"), now_s + 1));
+        let output = site.output(&format!("{GAUGE} old.csv"), "");
+        assert_eq!(output.status.success(), is_stated, "{output:?}");
+        wait_for_answer(&site, GATE, ALERT, "");
+    }
+}
+
+#[test]
+fn an_import_is_refused_beside_an_input_that_is_no_file_and_is_named_while_it_waits() {
+    let (mut site, _follower) = low_river();
+    site.write("old.csv", "time,level\n1700000000,4.5\n");
+    assert!(
+        site.fail("gauge --key sensors/0.key --spool spool --follow old.csv --import", "")
+            .contains("cannot be used with")
+    );
+    site.nodes.fill_with(|| None);
+    let _import = site.spawn(&format!("{GAUGE} old.csv --import"));
+    let shown = || Some(site.run("backlog spool", "")).filter(|it| it.contains("level=4.5"));
+    assert!(eventually(|| "the row".into(), shown).ends_with("level=4.5  (import)\n"));
 }

@@ -1,4 +1,5 @@
 mod faults;
+mod later;
 mod misdated;
 mod quota;
 mod repeats;

@@ -1,0 +1,369 @@
+//! Live rows never wait for old ones. All rows get their numbers here, and old ones only as the allowance has room.
+//!
+//! A row is old if it is an import, or if it is among the earliest of a backlog that the allowance cannot carry. When such
+//! a row's turn comes, it is *set back*: the queue passes over it. Whenever no live row waits and there is
+//! [credit](super::credit) to spare, the next few are stored again as the newest rows, and get their numbers in that commit.
+//! So numbers always follow the order of the rows.
+//!
+//! What was set back is signed as an import, since behind a later reading it must neither end a flood nor begin one. A gap
+//! tells the rules where rows that were no imports are missing.
+
+use std::collections::VecDeque;
+use std::io;
+use std::num::NonZeroU32;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_proof::Entry;
+
+use super::credit::{Cost, Moment};
+use super::queue::{Queue, Run};
+use super::rows::Stored;
+use super::state::{Hot, State};
+use super::{Spool, is_full};
+use crate::delivery::Rows;
+use crate::{BadInput, Notice};
+
+/// A row that is dated within this time of the gauge's clock, or later, is never old.
+const PRESENT_MS: u64 = 300_000;
+/// The most live rows that one commit packs.
+const PACKED_MAX: u64 = 8_192;
+/// The bounds of a batch of old rows, which a live one may have to follow over the link.
+const WINDOW: (u64, u64) = (64, 2048);
+/// A batch that takes longer than the first of these halves the window. After the second, it may have lacked credit.
+const SLOW: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3));
+
+/// The rows that are set back.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Later {
+    parts: VecDeque<Part>,
+    /// Whether a gap has been numbered for them since the last live row.
+    has_gap: bool,
+    /// Whether any of them came with a live input.
+    has_unstated: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Part {
+    /// From this row up to the others, all have been stored again.
+    from: u64,
+    rows: Range<u64>,
+}
+
+/// What the pace of old rows depends on, and need not outlast the process.
+pub(super) struct Pace {
+    pub(super) clock: Box<dyn Fn() -> Moment + Send>,
+    /// `None` if the roster states no allowance, so that the gauge may borrow.
+    pub(super) cost: Option<Cost>,
+    window: u64,
+    /// The last row of the batch that is on its way, its size, and when it got its numbers.
+    batch: Option<(u64, u64, Moment)>,
+    /// About how many rows the file that is being read has yet to give, and whether they look like newer live ones.
+    to_come: u64,
+    is_rising: bool,
+    is_importing: bool,
+    /// Whether rows have been set back since the start, and whether the operator has been told of any that were live.
+    has_set_back: bool,
+    has_told: bool,
+}
+
+/// The old rows that wait.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Old {
+    pub(crate) rows: u64,
+    /// The same, with those that an import has yet to read, and how long they take under a stated allowance.
+    pub(crate) expected: u64,
+    pub(crate) time: Option<Duration>,
+    /// Whether some of them have come since the start, and whether some came with a live input.
+    pub(crate) has_new: bool,
+    pub(crate) has_unstated: bool,
+}
+
+/// Of a backlog, the rows that are before both of these are old.
+#[derive(Clone, Copy, Default)]
+struct Cut {
+    time_ms: u64,
+    row: u64,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self {
+            clock: Box::new(Moment::now),
+            cost: None,
+            window: WINDOW.0,
+            batch: None,
+            to_come: 0,
+            is_rising: false,
+            is_importing: false,
+            has_set_back: false,
+            has_told: false,
+        }
+    }
+}
+
+impl Later {
+    pub(super) fn count(&self) -> u64 {
+        self.parts.iter().map(|part| part.rows.end - part.rows.start).sum()
+    }
+
+    fn add(&mut self, row: u64) {
+        match self.parts.back_mut().filter(|last| last.rows.end == row) {
+            Some(last) => last.rows.end += 1,
+            None => self.parts.push_back(Part { from: row, rows: row..row + 1 }),
+        }
+    }
+}
+
+impl Hot {
+    /// Whether any of these rows has yet to reach the log.
+    pub(super) fn needs(&self, rows: &Range<u64>) -> bool {
+        let overlaps = |part: &Part| part.rows.start.max(rows.start) < part.rows.end.min(rows.end);
+        self.queue.needs(rows) || self.later.parts.iter().any(overlaps)
+    }
+}
+
+impl Spool {
+    /// Takes the readings an hour that the roster allows the gauge.
+    pub(crate) fn allow(&mut self, per_hour: Option<NonZeroU32>) {
+        self.pace.cost = per_hour.map(Cost::of);
+    }
+
+    pub(super) fn old(&self) -> Old {
+        let (hot, pace) = (&self.state.hot, &self.pace);
+        let rows = hot.later.count();
+        let expected = rows + if pace.is_importing || pace.is_rising { pace.to_come } else { 0 };
+        let time = pace.cost.filter(|_| rows > 0).map(|cost| {
+            let (mut credit, now) = (hot.credit.clone(), (pace.clock)());
+            credit.wake(cost, now);
+            credit.time_for(expected, cost, now)
+        });
+        Old { rows, expected, time, has_new: pace.has_set_back, has_unstated: hot.later.has_unstated }
+    }
+
+    /// Takes the last rows that are to be stored, for what they show of those to come.
+    pub(super) fn expect_more(&mut self, last: &Rows) {
+        let dates = || last.rows.iter().map(|row| row.sample.time_ms);
+        let newest = self.state.hot.dated.map(|all| all.last);
+        let is_rising = dates().next() < dates().next_back() && dates().next_back() > newest;
+        self.pace.is_importing = last.are_imported;
+        (self.pace.to_come, self.pace.is_rising) = (last.to_come, is_rising && !last.are_imported);
+    }
+
+    /// Gives the live rows that are next their numbers, as packs or until `limit` rows have one, and sets the old ones back.
+    pub(super) fn number_live(&self, next: &mut State, limit: Option<u64>) {
+        let queue = &next.hot.queue;
+        if queue.last.is_none()
+            || queue.unnumbered.is_empty()
+            || limit.is_some_and(|it| queue.numbered_count() >= it)
+        {
+            return;
+        }
+        let now = (self.pace.clock)();
+        let all = queue.waiting() + self.pace.to_come;
+        let cut = (all > self.spare(next, now) || next.hot.later.count() > 0).then(|| self.cut(next, now));
+        loop {
+            let wanted = limit.map_or(PACKED_MAX, |it| it.saturating_sub(next.hot.queue.numbered_count()));
+            let live = cut.map_or(wanted, |cut| self.set_back(next, cut, wanted));
+            let count = self.number(next, live, limit);
+            if count > 0 {
+                next.hot.later.has_gap = false;
+                self.pace.cost.inspect(|&cost| next.hot.credit.spend_live(count, cost, now));
+            }
+            if count == 0 || count < live || live == wanted {
+                return;
+            }
+        }
+    }
+
+    /// Numbers up to so many rows, and tells how many.
+    fn number(&self, next: &mut State, rows: u64, limit: Option<u64>) -> u64 {
+        let before = next.hot.queue.numbered_count();
+        match limit {
+            Some(limit) => next.hot.queue.number(limit.min(before.saturating_add(rows))),
+            None => next.pack(&self.mirror, rows),
+        }
+        next.hot.queue.numbered_count() - before
+    }
+
+    /// How many old rows may get numbers.
+    fn spare(&self, next: &mut State, now: Moment) -> u64 {
+        self.pace.cost.map_or(self.pace.window, |cost| {
+            next.hot.credit.wake(cost, now);
+            next.hot.credit.spare(cost, now).min(self.pace.window)
+        })
+    }
+
+    /// If the backlog is more than can pass at once, half of the credit goes to its latest dates. A quarter goes to its
+    /// last rows, whatever their dates, since the logger's clock may have been reset.
+    fn cut(&self, state: &State, now: Moment) -> Cut {
+        let (queue, pace) = (&state.hot.queue, &self.pace);
+        let most = pace.cost.map_or(u64::MAX, |cost| state.hot.credit.most(cost, now));
+        let (numbered, newer) = (queue.numbered_count(), if pace.is_rising { pace.to_come } else { 0 });
+        if queue.waiting() + newer <= most {
+            return Cut::default();
+        }
+        let live = state.rows_within(&self.mirror, queue.unnumbered.clone()).filter_map(|(_, row)| row);
+        let mut dates = Vec::from_iter(live.filter(|row| !row.is_import()).filter_map(|row| row.date()));
+        if numbered + dates.len() as u64 + newer <= most {
+            return Cut::default();
+        }
+        let free = most.saturating_sub(numbered);
+        // Rows that are all earlier than one that has its number are no news.
+        let newest = state.hot.dated.map(|all| all.last).filter(|&last| last <= now.date_ms() + PRESENT_MS);
+        let kept = if dates.iter().copied().max() < newest { 0 } else { (free / 2).saturating_sub(newer) };
+        let first_kept = dates.len().saturating_sub(kept as usize);
+        let time_ms =
+            if first_kept < dates.len() { *dates.select_nth_unstable(first_kept).1 } else { u64::MAX };
+        let last_rows = if pace.to_come > 0 { 0 } else { (free / 4).max(u64::from(numbered <= most)) };
+        Cut {
+            time_ms: time_ms.min(now.date_ms().saturating_sub(PRESENT_MS)),
+            row: queue.unnumbered.end.saturating_sub(last_rows),
+        }
+    }
+
+    /// Sets back the old rows that are next, and tells how many live ones follow, up to those that are `wanted`.
+    fn set_back(&self, next: &mut State, cut: Cut, wanted: u64) -> u64 {
+        let (before, mut live) = (next.clone(), 0);
+        for (at, row) in before.rows_within(&self.mirror, before.hot.queue.unnumbered.clone()) {
+            let Hot { queue, later, first_steps, .. } = &mut next.hot;
+            let is_import = row.as_ref().is_some_and(Stored::is_import);
+            let is_early = row.as_ref().and_then(Stored::date).is_some_and(|date| date < cut.time_ms);
+            let is_old = is_import
+                || at < cut.row && is_early && !first_steps.contains(&at)
+                || at < cut.row && later.has_gap && live == 0 && row == Some(Stored::GAP);
+            if is_old && live > 0 || live >= wanted {
+                break;
+            } else if !is_old {
+                live += 1;
+                continue;
+            }
+            if let Some(last) = queue.last.filter(|_| !is_import && !later.has_gap) {
+                queue.push(Run::void(last + 1..last + 2));
+                later.has_gap = true;
+            }
+            later.has_unstated |= !self.pace.is_importing;
+            later.add(at);
+            queue.unnumbered.start += 1;
+        }
+        live
+    }
+
+    /// Takes a commit that may have set rows back.
+    pub(super) fn note_set_back(&mut self, before: &Later) {
+        let later = &self.state.hot.later;
+        if later.count() > before.count() {
+            let has_gap = |queue: &Queue| queue.numbered.iter().any(|run| run.is_void());
+            self.notices.extend(
+                (has_gap(&self.state.hot.queue) && !std::mem::replace(&mut self.pace.has_told, true))
+                    .then_some(Notice::SetBack),
+            );
+            self.pace.has_set_back = true;
+        }
+    }
+
+    /// Gives the next old rows their numbers, if their turn has come.
+    pub(super) fn number_old(&mut self, packs: bool) -> io::Result<()> {
+        let (queue, left) = (&self.state.hot.queue, self.state.hot.later.count());
+        if left == 0 || queue.last.is_none() || !queue.unnumbered.is_empty() || self.pace.batch.is_some() {
+            return Ok(());
+        }
+        let now = (self.pace.clock)();
+        self.pace.cost.inspect(|&cost| self.state.hot.credit.wake(cost, now));
+        let (mut next, mut lost) = (self.state.clone(), 0);
+        let worth = self.pace.cost.map_or(1, Cost::batch_min).min(self.pace.window).min(left);
+        if self.spare(&mut next, now) < worth {
+            return Ok(());
+        }
+        while next.hot.queue.waiting() - queue.waiting() < self.pace.window
+            && self.spare(&mut next, now) > 0
+            && let Some(more_lost) = self.bring_forward(&mut next, now)
+        {
+            lost += more_lost;
+        }
+        let rows = next.hot.queue.unnumbered.clone();
+        if packs {
+            self.number(&mut next, u64::MAX, None);
+        }
+        self.number(&mut next, u64::MAX, Some(u64::MAX));
+        if next == self.state {
+            return Ok(());
+        }
+        match self.commit(next, 0) {
+            Err(error) if is_full(&error) => return self.make_room().map(drop),
+            committed => committed?,
+        }
+        self.pace.batch = (!rows.is_empty()).then(|| (rows.end - 1, rows.end - rows.start, now));
+        let place = format!("{lost} old rows");
+        self.notices.extend((lost > 0).then_some(Notice::Skipped { place, why: BadInput::Damaged }));
+        Ok(())
+    }
+
+    /// Stores old rows of one page again, and tells how many are damaged. `None` if there is no page that it can read.
+    fn bring_forward(&self, next: &mut State, now: Moment) -> Option<u64> {
+        let Part { from, rows } = next.hot.later.parts.pop_front()?;
+        let end = next.page_end(rows.start).min(rows.end);
+        let Ok(page) = next.rows_from(&self.mirror, rows.start) else {
+            // The disk may recover, so they go last.
+            let parts = &mut next.hot.later.parts;
+            if end < rows.end {
+                parts.push_front(Part { from: end, rows: end..rows.end });
+            }
+            parts.push_back(Part { from, rows: rows.start..end });
+            return None;
+        };
+        let (first, lost) =
+            (self.state.hot.queue.unnumbered.end, if page.is_empty() { end - rows.start } else { 0 });
+        let mut at = rows.start + lost;
+        for Stored(row) in page.into_iter().take((end - rows.start) as usize) {
+            let before = next.hot.queue.unnumbered.end;
+            if before - first >= self.pace.window || self.spare(next, now) == 0 {
+                break;
+            }
+            let time_ms = row.sample.time_ms;
+            if !row.sample.measurements.is_empty() {
+                next.push_import(row);
+            }
+            let count = next.hot.queue.unnumbered.end - before;
+            self.pace.cost.inspect(|&cost| next.hot.credit.spend_old(count, time_ms, cost, now));
+            at += 1;
+        }
+        if at < rows.end {
+            next.hot.later.parts.push_front(Part { from, rows: at..rows.end });
+        }
+        next.hot.later.has_unstated &= !next.hot.later.parts.is_empty();
+        let is_copied = |rows: &Range<u64>| !rows.is_empty() && from <= rows.start && rows.end <= at;
+        if next.cold.leaves.iter().any(|leaf| is_copied(&leaf.rows)) {
+            Arc::make_mut(&mut next.cold).leaves.retain(|leaf| !is_copied(&leaf.rows));
+        }
+        Some(lost)
+    }
+
+    /// Takes the log's last entry at a start, if the spool has not signed it.
+    pub(super) fn note_foreign(&mut self, last: Option<&Entry>, is_new: bool) {
+        let (credit, now) = (&mut self.state.hot.credit, (self.pace.clock)());
+        match (last, self.pace.cost) {
+            (Some(last), Some(cost)) => credit.meet(last, is_new, cost, now),
+            (None, Some(_)) if is_new && self.state.hot.queue.logged == 0 => credit.begin(now),
+            _ => {}
+        }
+    }
+
+    /// The entry whose last row this is has been saved.
+    pub(super) fn note_saved(&mut self, row: u64, readings: u64, time_ms: Option<u64>) {
+        let (pace, credit) = (&mut self.pace, &mut self.state.hot.credit);
+        let now = (pace.clock)();
+        pace.cost.inspect(|&cost| credit.note_saved(readings, time_ms, cost, now));
+        if let Some((_, size, sent)) =
+            pace.batch.take_if(|batch| batch.0 == row || self.state.hot.queue.numbered.is_empty())
+        {
+            let window = if now.since(sent) > SLOW.0 { pace.window / 2 } else { pace.window.max(2 * size) };
+            pace.window = window.clamp(WINDOW.0, WINDOW.1);
+            if now.since(sent) > SLOW.1 {
+                credit.doubt(now);
+            }
+        }
+    }
+}
