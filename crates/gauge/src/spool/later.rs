@@ -22,7 +22,7 @@ use super::credit::{Cost, Moment};
 use super::queue::{Queue, Run};
 use super::rows::Stored;
 use super::state::{Hot, State};
-use super::{Spool, is_full};
+use super::{SLACK_PAGES, Spool, is_full};
 use crate::delivery::Rows;
 use crate::{BadInput, Notice};
 
@@ -244,7 +244,7 @@ impl Spool {
                 queue.push(Run::void(last + 1..last + 2));
                 later.has_gap = true;
             }
-            later.has_unstated |= !self.pace.is_importing;
+            later.has_unstated = later.has_unstated && !later.parts.is_empty() || !self.pace.is_importing;
             later.add(at);
             queue.unnumbered.start += 1;
         }
@@ -291,13 +291,45 @@ impl Spool {
         if next == self.state {
             return Ok(());
         }
-        match self.commit(next, 0) {
-            Err(error) if is_full(&error) => return self.make_room().map(drop),
+        match self.commit(next, SLACK_PAGES) {
+            Err(error) if is_full(&error) => return self.number_old_on_full_disk(packs, now),
             committed => committed?,
         }
         self.pace.batch = (!rows.is_empty()).then(|| (rows.end - 1, rows.end - rows.start, now));
         let place = format!("{lost} old rows");
         self.notices.extend((lost > 0).then_some(Notice::Skipped { place, why: BadInput::Damaged }));
+        Ok(())
+    }
+
+    /// Numbers alone take no room, so rows get them where they lie. One that is no import yet is then signed as a late
+    /// reading, which is put off for as long as room can be made.
+    fn number_old_on_full_disk(&mut self, packs: bool, now: Moment) -> io::Result<()> {
+        let mut next = self.state.clone();
+        let (Some(Part { rows, .. }), Some(last)) = (next.hot.later.parts.pop_front(), next.hot.queue.last)
+        else {
+            return Ok(());
+        };
+        let run = Run {
+            row: rows.start,
+            number: last + 1,
+            count: self.spare(&mut next, now).min(rows.end - rows.start),
+        };
+        let end = run.row + run.count;
+        let is_live = |(_, row): (u64, Option<Stored>)| row.is_some_and(|row| !row.is_import());
+        if next.rows_within(&self.mirror, run.row..end).any(is_live) {
+            match self.make_room() {
+                Ok(true) => return self.number_old(packs),
+                Err(error) if !is_full(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        if end < rows.end {
+            next.hot.later.parts.push_front(Part { from: end, rows: end..rows.end });
+        }
+        next.hot.queue.push(run);
+        self.pace.cost.inspect(|&cost| next.hot.credit.spend_old(run.count, 0, cost, now));
+        self.commit(next, 0)?;
+        self.pace.batch = Some((end - 1, run.count, now));
         Ok(())
     }
 
@@ -333,7 +365,6 @@ impl Spool {
         if at < rows.end {
             next.hot.later.parts.push_front(Part { from, rows: at..rows.end });
         }
-        next.hot.later.has_unstated &= !next.hot.later.parts.is_empty();
         let is_copied = |rows: &Range<u64>| !rows.is_empty() && from <= rows.start && rows.end <= at;
         if next.cold.leaves.iter().any(|leaf| is_copied(&leaf.rows)) {
             Arc::make_mut(&mut next.cold).leaves.retain(|leaf| !is_copied(&leaf.rows));

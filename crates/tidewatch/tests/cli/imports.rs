@@ -174,10 +174,8 @@ fn a_flood_passes_an_import_that_was_stopped_and_a_long_file_that_a_new_spool_re
 fn an_import_is_refused_beside_an_input_that_is_no_file_and_is_named_while_it_waits() {
     let (mut site, _follower) = low_river();
     site.write("old.csv", "time,level\n1700000000,4.5\n");
-    assert!(
-        site.fail("gauge --key sensors/0.key --spool spool --follow old.csv --import", "")
-            .contains("cannot be used with")
-    );
+    let refused = site.output("gauge --key sensors/0.key --spool spool --follow old.csv --import", "");
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("cannot be used with"), "{refused:?}");
     site.nodes.fill_with(|| None);
     let _import = site.spawn(&format!("{GAUGE} old.csv --import"));
     let shown = || Some(site.run("backlog spool", "")).filter(|it| it.contains("level=4.5"));

@@ -246,3 +246,28 @@ fn an_import_drains_from_a_full_disk_and_comes_back_after_a_restore() {
         (1..).zip(&values).skip(values.len() - 5_000).map(|(number, value)| format!("{number}={value}"));
     assert!(restores::settled(&mut spool).into_iter().take(5_000).eq(again));
 }
+
+#[test]
+fn old_rows_that_have_filled_the_disk_all_drain() {
+    let (disk, mut values) = (MemoryDisk::new(), Vec::new());
+    disk.set_capacity(Some(256 << 10));
+    let mut spool = open(&disk);
+    for first in (0..30_000).step_by(100) {
+        let old = || {
+            let mut old = message((first..first + 100).map(|second| row(second, 1, true)));
+            (old.rows.are_imported, old.rows.to_come) = (true, 30_000);
+            old
+        };
+        while give(&mut spool, old()).is_err() {
+            let held = spool.hand_out(2048, false).unwrap();
+            assert!(!held.is_empty(), "it is stuck at {first}");
+            spool.handed = 0;
+            values.extend(drain(&mut spool));
+        }
+    }
+    while !spool.hand_out(1, false).unwrap().is_empty() {
+        spool.handed = 0;
+        values.extend(drain(&mut spool));
+    }
+    assert!(values.into_iter().eq(0..30_000));
+}
