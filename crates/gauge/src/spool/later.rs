@@ -8,18 +8,16 @@
 //! What was set back is signed as an import, since behind a later reading it must neither end a flood nor begin one. A gap
 //! tells the rules where rows that were no imports are missing.
 
-use std::collections::VecDeque;
 use std::io;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Entry;
 
 use super::credit::{Cost, Moment};
-use super::queue::{Queue, Run};
+use super::queue::{Later, Part, Queue, Run};
 use super::rows::Stored;
 use super::state::{Hot, State};
 use super::{SLACK_PAGES, Spool, is_full};
@@ -34,23 +32,6 @@ const PACKED_MAX: u64 = 8_192;
 const WINDOW: (u64, u64) = (64, 2048);
 /// A batch that takes longer than the first of these halves the window. After the second, it may have lacked credit.
 const SLOW: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(3));
-
-/// The rows that are set back.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Later {
-    parts: VecDeque<Part>,
-    /// Whether a gap has been numbered for them since the last live row.
-    has_gap: bool,
-    /// Whether any of them came with a live input.
-    has_unstated: bool,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Part {
-    /// From this row up to the others, all have been stored again.
-    from: u64,
-    rows: Range<u64>,
-}
 
 /// What the pace of old rows depends on, and need not outlast the process.
 pub(super) struct Pace {
@@ -101,27 +82,6 @@ impl Default for Pace {
             has_set_back: false,
             has_told: false,
         }
-    }
-}
-
-impl Later {
-    pub(super) fn count(&self) -> u64 {
-        self.parts.iter().map(|part| part.rows.end - part.rows.start).sum()
-    }
-
-    fn add(&mut self, row: u64) {
-        match self.parts.back_mut().filter(|last| last.rows.end == row) {
-            Some(last) => last.rows.end += 1,
-            None => self.parts.push_back(Part { from: row, rows: row..row + 1 }),
-        }
-    }
-}
-
-impl Hot {
-    /// Whether any of these rows has yet to reach the log.
-    pub(super) fn needs(&self, rows: &Range<u64>) -> bool {
-        let overlaps = |part: &Part| part.rows.start.max(rows.start) < part.rows.end.min(rows.end);
-        self.queue.needs(rows) || self.later.parts.iter().any(overlaps)
     }
 }
 

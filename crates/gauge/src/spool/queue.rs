@@ -33,6 +33,23 @@ pub(super) struct Queue {
     pub(super) logged: u64,
 }
 
+/// The rows that are [set back](super::later).
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Later {
+    pub(super) parts: VecDeque<Part>,
+    /// Whether a gap has been numbered for them since the last live row.
+    pub(super) has_gap: bool,
+    /// Whether any of them came with a live input.
+    pub(super) has_unstated: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Part {
+    /// From this row up to the others, all have been stored again.
+    pub(super) from: u64,
+    pub(super) rows: Range<u64>,
+}
+
 impl Queue {
     pub(super) fn numbered_count(&self) -> u64 {
         self.numbered.iter().map(|run| run.count).sum()
@@ -102,6 +119,23 @@ impl Queue {
     pub(super) fn keep_unread(&mut self, run: Run) {
         if !self.unread.last_mut().is_some_and(|last| last.join(run)) {
             self.unread.push(run);
+        }
+    }
+}
+
+impl Later {
+    pub(super) fn count(&self) -> u64 {
+        self.parts.iter().map(|part| part.rows.end - part.rows.start).sum()
+    }
+
+    pub(super) fn has(&self, rows: &Range<u64>) -> bool {
+        self.parts.iter().any(|part| part.rows.start.max(rows.start) < part.rows.end.min(rows.end))
+    }
+
+    pub(super) fn add(&mut self, row: u64) {
+        match self.parts.back_mut().filter(|last| last.rows.end == row) {
+            Some(last) => last.rows.end += 1,
+            None => self.parts.push_back(Part { from: row, rows: row..row + 1 }),
         }
     }
 }

@@ -23,12 +23,11 @@ use super::credit::Credit;
 use super::doubt::Doubt;
 use super::given::Given;
 use super::is_full;
-use super::later::Later;
 use super::mirror::{Draft, Mirror, ROOT_BYTES};
 use super::old_records::OldRecords;
 use super::packs::Packs;
 use super::page::PAGE_BYTES;
-use super::queue::Queue;
+use super::queue::{Later, Queue};
 use super::rain::Rain;
 use super::rows::{Leaf, Span, Stored, read_rows, write_rows};
 use crate::decode::Sample;
@@ -132,6 +131,13 @@ pub(super) struct Misdated {
 enum Root<H> {
     Inline(H),
     Paged(Blob),
+}
+
+impl Hot {
+    /// Whether any of these rows has yet to reach the log.
+    pub(super) fn needs(&self, rows: &Range<u64>) -> bool {
+        self.queue.needs(rows) || self.later.has(rows)
+    }
 }
 
 impl State {
