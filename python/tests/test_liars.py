@@ -293,3 +293,11 @@ def test_following_leaves_a_node_whose_answer_never_ends(roster, vectors, answer
         Thread(target=dawdle).start()
         assert next(Client(roster, node=0, patience=1).follow())[0] == 0
         assert next(drips, None) is not None, "the client waited until the node gave up"
+
+
+@pytest.mark.parametrize("lag_ms", [float("nan"), float("inf"), 10**400, -1])
+def test_an_answer_whose_lag_is_no_count_of_milliseconds_is_not_taken(roster, vectors, answers, lag_ms):
+    true = vectors["receipts"][0]
+    answers[0], answers[5] = {**saved(true), "lag_ms": lag_ms}, saved(true)
+    client = Client(roster, node=0)
+    assert (client.submit(Entry.from_hex(true["entry"])).to_json(), client.node) == (true, 5)
