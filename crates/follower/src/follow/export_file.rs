@@ -30,6 +30,8 @@ impl WholeLines {
         let (readable, about) = (File::open(format!("/proc/self/fd/{}", file.as_raw_fd())), file.metadata()?);
         let mut lines = Self { file, unfinished: Vec::new(), written: 0, note: None };
         if resumes && about.len() > 0 {
+            // It may not have been opened to append.
+            lines.file.seek(SeekFrom::End(0))?;
             let read = readable.as_ref().ok().and_then(|it| end_of_last_line(it, about.len()).ok());
             match read.or_else(|| noted_end(note?, about.ino(), about.len())) {
                 Some(end) if end == about.len() || lines.cut_to(end).is_ok() => {}

@@ -140,3 +140,24 @@ fn rows_that_come_again_are_never_those_of_another_log() {
     assert!(!follower.has_said("\"sensor\":"), "{:#?}", follower.lines());
     follower.wait_until_said("the log has forked");
 }
+
+#[test]
+fn an_export_goes_on_at_the_end_of_a_file_that_was_not_opened_to_append() {
+    let site = Site::start();
+    for level in ["level=1.25", "level=2.75"] {
+        site.submit(0, level);
+        let mut file = std::fs::File::options();
+        let file = file.write(true).create(true).truncate(false).open(site.path("log.csv")).unwrap();
+        let mut command = site.command("follow --bookmark place --format csv");
+        let mut follower = command.stdout(file).stderr(std::process::Stdio::null()).spawn().unwrap();
+        eventually(|| level.into(), || site.read("log.csv").contains(&level[6..]).then_some(()));
+        rustix::process::kill_process(
+            rustix::process::Pid::from_child(&follower),
+            rustix::process::Signal::TERM,
+        )
+        .unwrap();
+        follower.wait().unwrap();
+    }
+    let text = site.read("log.csv");
+    assert!(text.starts_with("index,") && text.contains("1.25"), "{text}");
+}
