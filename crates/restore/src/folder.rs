@@ -10,19 +10,33 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_node::Node;
-use tidewatch_proof::{Entry, Hash, Transition, epoch_of};
+use tidewatch_proof::{Closing, Entry, Hash, Transition, epoch_of};
 use tidewatch_protocol::{Log, Recovered, reset_journal};
 use tidewatch_store::{FolderDisk, Owner, Store};
 
-use crate::changes::after;
+use crate::changes::{after, date_of};
 
-/// How far a node has come in a restore.
+/// How far a node has come in a restore. It has not run since.
+#[derive(Default)]
+pub(crate) struct Note {
+    /// What it has drawn for its offer, unless it has voted on that.
+    pub(crate) nonce: Option<Hash>,
+    /// Its last vote, which may have been sealed. Only another vote replaces it.
+    pub(crate) vote: Option<Vote>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Vote {
+    pub(crate) transition: Transition,
+    /// The entries that lead from the node's log to that closing. Only an earlier release has voted without them.
+    pub(crate) rest: Option<Vec<Entry>>,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Note {
-    /// It has drawn this nonce, and has neither voted nor run since.
+enum Stored {
     Offered(Hash),
-    /// It has voted for this closing. These entries lead from its log to there. Only an earlier release has voted without them.
-    Voted(Box<Transition>, Option<Vec<Entry>>),
+    Voted(Vote),
+    OfferedAgain(Hash, Vote),
 }
 
 impl Note {
@@ -60,7 +74,11 @@ impl Note {
             bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
         };
         let whole = bytes.split_last_chunk::<32>().filter(|(body, hash)| blake3::hash(body) == **hash);
-        let note = whole.and_then(|(body, _)| borsh::from_slice(body).ok());
+        let note = whole.and_then(|(body, _)| borsh::from_slice(body).ok()).map(|stored| match stored {
+            Stored::Offered(nonce) => Self { nonce: Some(nonce), vote: None },
+            Stored::Voted(vote) => Self { nonce: None, vote: Some(vote) },
+            Stored::OfferedAgain(nonce, vote) => Self { nonce: Some(nonce), vote: Some(vote) },
+        });
         note.map(Some).with_context(|| format!("{} is damaged: delete it", path.display()))
     }
 
@@ -69,7 +87,12 @@ impl Note {
     }
 
     fn write_to(&self, path: &Path) -> anyhow::Result<()> {
-        let body = borsh::to_vec(self)?;
+        let body = borsh::to_vec(&match (self.nonce, self.vote.clone()) {
+            (Some(nonce), None) => Stored::Offered(nonce),
+            (None, Some(vote)) => Stored::Voted(vote),
+            (Some(nonce), Some(vote)) => Stored::OfferedAgain(nonce, vote),
+            (None, None) => return Ok(()),
+        })?;
         tidewatch_disk::durable::replace(path, &[&body[..], blake3::hash(&body).as_bytes()].concat())
             .with_context(|| format!("cannot write {}", path.display()))
     }
@@ -100,9 +123,11 @@ pub fn take_up(node: &Node) -> anyhow::Result<()> {
     }
     let (disk, Some(note)) = Note::lock(node)? else { return Ok(()) };
     let (path, mut _lock) = (Note::path(node), None);
-    if let Note::Voted(vote, rest) = note {
+    if let Some(Vote { transition: vote, rest }) = note.vote {
         let ended = epoch_of(vote.closing.round());
-        let sealed = node.roster.transition(ended).with_context(|| {
+        let is_settled =
+            |it: &&Transition| it.text == vote.text || node.roster.params().restored_at >= date_of(&vote);
+        let sealed = node.roster.transition(ended).filter(is_settled).with_context(|| {
             format!(
                 "this node has voted for a restore that {} lacks. Give it the roster that `tidewatch restore seal` has \
                  written. If that restore was given up, delete {}",
@@ -112,18 +137,12 @@ pub fn take_up(node: &Node) -> anyhow::Result<()> {
         })?;
         if sealed.text == vote.text {
             let (mut store, _) = open(node, disk)?;
-            if let Some(rest) = rest.filter(|_| store.frontier().size() < vote.closing.size()) {
-                let mut tree = store.frontier().clone();
-                rest.iter().for_each(|entry| tree.push(entry.leaf()));
-                ensure!(
-                    tree.root() == vote.closing.mark.seal.head.root,
-                    "the log in {} has changed since the node's vote. Delete {}",
-                    node.config.data.display(),
-                    path.display()
-                );
-                append(&mut store, &rest)?;
-                store.begin_checkpoint()?;
-            }
+            ensure!(
+                close(&mut store, rest, &sealed.closing)?,
+                "the log in {} has changed since the node's vote. Delete {}",
+                node.config.data.display(),
+                path.display()
+            );
             let changes = Vec::from_iter(node.roster.transitions().take(ended as usize).cloned());
             reset_journal(&mut store, Some(after(&node.roster, &changes)?.params().base()))?;
             _lock = Some(store);
@@ -132,4 +151,21 @@ pub fn take_up(node: &Node) -> anyhow::Result<()> {
     fs::remove_file(&path)
         .and_then(|()| File::open(&node.config.data)?.sync_all())
         .with_context(|| format!("cannot remove {}", path.display()))
+}
+
+/// Brings a log to the closing that was sealed, unless the `rest` of its vote does not lead there. That vote may have been
+/// under other holders' signatures, and so for another order and mark.
+fn close(store: &mut Store, rest: Option<Vec<Entry>>, sealed: &Closing) -> io::Result<bool> {
+    let (mut tree, seal) = (store.frontier().clone(), &sealed.mark.seal);
+    let Some(mut rest) = rest.filter(|_| tree.size() < sealed.size()) else { return Ok(true) };
+    rest.splice(rest.len().saturating_sub(2).., [sealed.order.clone(), sealed.mark.entry.clone()]);
+    // A later try may have taken some of it from an archive.
+    let rest = &rest[rest.len().saturating_sub((sealed.size() - tree.size()) as usize)..];
+    rest.iter().for_each(|entry| tree.push(entry.leaf()));
+    if tree.root() != seal.head.root {
+        return Ok(false);
+    }
+    append(store, rest)?;
+    store.publish(seal.clone())?;
+    store.begin_checkpoint().map(|()| true)
 }

@@ -44,8 +44,9 @@ pub struct Offer {
 impl Offer {
     /// The offer of a node that has no data folder, or has this one.
     pub fn of(node: &Node, disk: Option<FolderDisk>) -> anyhow::Result<Self> {
-        let nonce = if let Some(Note::Offered(nonce)) = Note::read(node)? { nonce } else { rand::random() };
-        Note::Offered(nonce).write(node)?;
+        let mut note = Note::read(node)?.unwrap_or_default();
+        let nonce = *note.nonce.get_or_insert_with(rand::random);
+        note.write(node)?;
         let (network, key) = (node.roster.params().network, node.secret.public().key);
         let empty = Self { network, key, nonce, ..Self::default() };
         let Some(disk) = disk else { return Ok(empty) };

@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use tidewatch_archive::{Archive, Place};
 use tidewatch_proof::{Change, ChangeText, Hash, Head, LogTime, NodeId, Roster};
 
-use crate::changes::after;
+use crate::changes::{after, date_of};
 use crate::date::date;
 use crate::end::End;
 use crate::source::best_source;
@@ -44,6 +44,14 @@ impl Plan {
         tell: &dyn Fn(Notice),
     ) -> anyhow::Result<Self> {
         let best = best_source(roster, offers, places, tell).await?;
+        ensure!(
+            best.size() >= roster.first_index()
+                || roster.transitions().next_back().is_none_or(|it| date_of(it) == 0),
+            "roster {} is a restore that has been sealed, and no disk or archive that was given has gone on from it. Give \
+             every node that roster, and start them. If the disks that have voted for it are lost too, take the last change \
+             out of each copy of the roster, and propose again",
+            roster.params().epoch
+        );
         let (end, heads, lost) = best.extend(roster, offers)?;
         let (size, (_, mark)) = (end.tree().size(), end.state()?);
         survivors::check(roster, size, ignored).await?;

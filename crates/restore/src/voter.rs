@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use tidewatch_archive::Place;
 use tidewatch_node::Node;
 use tidewatch_proof::{ChangeText, Entry, Head, NodeId, Order, Purpose, Roster, Transition};
@@ -12,7 +12,7 @@ use tidewatch_store::Store;
 use crate::changes::after;
 use crate::date::check_date;
 use crate::end::{End, grown};
-use crate::folder::{self, Note};
+use crate::folder::{self, Note, Vote};
 use crate::{Notice, fill, survivors};
 
 /// A stopped node, and the restore that it is asked to vote for.
@@ -66,16 +66,21 @@ impl Voter {
         let transition = Transition { text, closing };
 
         let (disk, note) = Note::lock(&node)?;
-        match note {
-            Some(Note::Offered(nonce)) if transition.text.nonces().any(|it| it == nonce) => {}
-            Some(Note::Voted(earlier, _)) if *earlier == transition => {}
-            _ => bail!(
-                "the change was not made from this node's present offer, so it may be one of an earlier try, and lack what \
-                 {} holds. If a quorum of others can vote, do without this node. Otherwise delete the change, and begin \
-                 again with `tidewatch restore offer`",
-                node.config.data.display()
-            ),
-        }
+        let Note { nonce, vote } = note.unwrap_or_default();
+        let is_offered = transition.text.nonces().any(|it| Some(it) == nonce);
+        let earlier = vote.map(|it| it.transition).filter(|it| it.text == transition.text);
+        ensure!(
+            earlier.as_ref().is_none_or(|it| *it == transition),
+            "this node has voted for a copy of the change that other holders have signed. Give it that copy, and the other \
+             nodes too. If no copy can get a quorum, delete the change, and begin again with `tidewatch restore offer`"
+        );
+        ensure!(
+            is_offered || earlier.is_some(),
+            "the change was not made from this node's present offer, so it may be one of an earlier try, and lack what \
+             {} holds. If a quorum of others can vote, do without this node. Otherwise delete the change, and begin \
+             again with `tidewatch restore offer`",
+            node.config.data.display()
+        );
         survivors::check(&roster, head.size, ignored).await?;
         let (mut store, _) = folder::open(&node, disk)?;
         if let Some(place) = archive {
@@ -87,7 +92,8 @@ impl Voter {
         // The node must never vote in the old epoch again, whatever becomes of the restore.
         reset_journal(&mut store, None)?;
         tidewatch_node::install::declare_first_boot(&node, store)?;
-        Note::Voted(Box::new(transition.clone()), Some(rest)).write(&node)?;
+        let vote = Some(Vote { transition: transition.clone(), rest: Some(rest) });
+        Note { nonce: nonce.filter(|_| !is_offered), vote }.write(&node)?;
         Ok(transition)
     }
 }

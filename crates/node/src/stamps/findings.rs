@@ -16,6 +16,7 @@ pub(super) struct Findings {
     pub(super) stamp: Option<Stamp>,
     pub(super) birth: Option<u128>,
     pub(super) journal: Progress,
+    pub(super) has_entries: bool,
     pub(super) outer: Vec<Outer>,
     pub(super) machine: Option<Hash>,
     pub(super) boot: Option<Hash>,
@@ -57,7 +58,7 @@ impl Findings {
     /// A doubt that no operator's word can end.
     pub(super) fn outdated(&self) -> Option<Doubt> {
         let is_unused = self.stamp.as_ref().is_some_and(|it| it.is_unused);
-        if let Some(path) = self.trace_of_vote().filter(|_| is_unused && self.journal.batch == 0) {
+        if let Some(path) = self.trace_of_vote().filter(|_| is_unused && !self.is_restored()) {
             return Some(Doubt::BegunAgain(path));
         }
         // A restore outranks all that came before it. Its command sees the key's stamp, but may not see the service's others.
@@ -69,6 +70,21 @@ impl Findings {
             self.legible().find(|(outer, it)| !self.answers_for(it.voted) && !is_overruled(outer, it));
         let is_mixed = self.stamp.as_ref().is_some_and(|it| it.progress > self.journal);
         lacked.map(|(outer, _)| Doubt::Older(outer.path.clone())).or(is_mixed.then_some(Doubt::Mixed))
+    }
+
+    /// Whether a restore has made the folder, and no node has started on it. `init` leaves no batch and no entry.
+    pub(super) fn is_restored(&self) -> bool {
+        self.stamp.as_ref().is_some_and(|it| it.is_unused) && (self.journal.batch > 0 || self.has_entries)
+    }
+
+    /// Has a restore that was made on another machine outrank the votes on other folders, as it would have here.
+    pub(super) fn bring_restore_home(&mut self) {
+        let Some(lineage) = self.stamp.as_ref().filter(|_| self.is_restored()).map(|it| it.lineage) else {
+            return;
+        };
+        let votes =
+            Vec::from_iter(self.legible().filter(|(_, it)| it.lineage != lineage).map(|(_, it)| it.voted));
+        self.stamp.iter_mut().for_each(|stamp| stamp.ancestors.extend(&votes));
     }
 
     /// A doubt that an honest move raises too.

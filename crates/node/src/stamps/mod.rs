@@ -23,7 +23,7 @@ use std::io;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use tidewatch_protocol::{Recovered, disown_journal, journal_memory, reset_journal};
+use tidewatch_protocol::{Log, Recovered, disown_journal, journal_memory, reset_journal};
 use tidewatch_store::Store;
 use tracing::warn;
 
@@ -67,6 +67,7 @@ impl Stamps {
             stamp: pair.newer().cloned(),
             birth: pair.birth(),
             journal: Progress { life: store.life()?, batch: store.last_batch() },
+            has_entries: store.frontier().size() > 0,
             outer: outer.collect(),
             machine: host.machine,
             boot: host.boot,
@@ -87,12 +88,14 @@ impl Stamps {
 
     /// Takes the operator's word that this is the folder which the node last ran on, unless a stamp shows otherwise.
     pub(crate) fn accept_move(mut self, store: &mut Store, recovered: &Recovered) -> io::Result<()> {
+        self.found.bring_restore_home();
         if let Some(doubt) = self.found.outdated().filter(|it| !matches!(it, Doubt::BegunAgain(_))) {
             return Err(io::Error::other(format!(
                 "the folder {doubt}. Move the newest one here, or start the node on this one, and it will catch up"
             )));
         }
-        if journal_memory(recovered).is_none() {
+        // A vote for a restore gives up the journal until the first start under the restored roster.
+        if journal_memory(recovered).is_none() && !self.found.is_restored() {
             let refusal = "its journal is lost, as it is once the node has been started on a copy. Copy the whole of the old folder again";
             reset_journal(store, Some(self.found.adrift().ok_or_else(|| io::Error::other(refusal))?))?;
         }

@@ -318,3 +318,34 @@ fn stamps_of_the_first_format_still_tell_an_old_folder_from_the_last() {
         }
     }
 }
+
+/// Gives a machine a new folder with one entry, as a restore's vote leaves it. `8bd0aed1` left its journal without a batch.
+fn restore_on(machine: &Machine, has_batch: bool) {
+    machine.empty(&[DATA]);
+    let (stamps, mut store, _) = machine.open().unwrap();
+    let mark = tidewatch_proof::Mark { round: 1, ..Default::default() }.to_entry();
+    store.append(std::slice::from_ref(&mark), &[mark.leaf()]).unwrap();
+    (0..u8::from(has_batch)).for_each(|_| reset_journal(&mut store, None).unwrap());
+    stamps.declare_first_boot(&mut store).and_then(|()| store.declare_first_boot()).unwrap();
+}
+
+#[test]
+fn a_restored_folder_whose_journal_has_no_batch_is_not_taken_for_one_of_init() {
+    let machine = Machine::used();
+    restore_on(&machine, false);
+    assert!(!machine.start().unwrap().is_lost);
+}
+
+#[test]
+fn a_folder_that_was_restored_elsewhere_is_accepted_until_the_node_has_voted_on_a_copy_of_it() {
+    let (office, home) = (Machine::new(), Machine::used());
+    restore_on(&office, true);
+    let bring = || {
+        home.put(DATA, &office.disk(DATA).snapshot());
+        home.accept_move()
+    };
+    bring().unwrap();
+    assert_eq!(home.doubt(), None);
+    home.vote();
+    assert!(bring().unwrap_err().to_string().contains("is older"));
+}

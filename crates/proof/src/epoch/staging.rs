@@ -34,6 +34,11 @@ impl Staging {
         if permit.terms.text != self.text.id() {
             return Err(Error::ForgedOrder);
         }
-        Ok(Staged { successor: Successor::new(roster, &self.text)?.named_by(permit.terms)?, staging: self })
+        let successor = Successor::new(roster, &self.text)?.named_by(permit.terms)?;
+        // Its heads rule out every seal since it was proposed.
+        if successor.params.restored_at != roster.params().restored_at || self.text.heads().next().is_some() {
+            return Err(Error::Change("it is a restore, which only stopped nodes can put in force".into()));
+        }
+        Ok(Staged { successor, staging: self })
     }
 }

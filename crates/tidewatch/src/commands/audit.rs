@@ -13,7 +13,7 @@ use tidewatch_archive::{Archive, Error, Place, Segment};
 use tidewatch_client::audit::{Audit, Pass};
 use tidewatch_client::{Http, SealCache};
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Head, NodeId, Prefix, Receipt, Roster, Seal, SensorId, redact};
+use tidewatch_proof::{Head, NodeId, Prefix, Receipt, Roster, Seal, SensorId, TimeProof, redact};
 use tidewatch_store::{FolderDisk, Inspection};
 
 use super::connect::block_on;
@@ -188,7 +188,9 @@ impl Args {
 fn admit_receipt(audit: &mut Audit, name: &str, path: &Path) -> anyhow::Result<Head> {
     let text = tidewatch_verify::read(Some(path))?;
     let text = redact::expect_json_object(&text).map_err(anyhow::Error::msg)?;
-    let receipt: Receipt = serde_json::from_str(text).context("this is not one receipt")?;
+    let dated = serde_json::from_str::<TimeProof>(text).map(|proof| proof.receipt);
+    let receipt: Receipt =
+        dated.or_else(|_| serde_json::from_str(text)).context("this is not one receipt")?;
     receipt.verify_path().context("the receipt is false")?;
     Ok(audit.admit(name, &receipt.seal)?)
 }

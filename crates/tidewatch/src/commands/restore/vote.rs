@@ -54,6 +54,7 @@ impl NodeArgs {
         let (roster, id, head) = (voter.roster.clone(), voter.id, voter.head);
         let terms = file.successor(&roster)?.terms;
         file.check_signatures(&roster, terms)?;
+        file.drop_spare_signatures(&roster);
         let order =
             file.signed(terms).context("nobody has signed the change: see `tidewatch roster sign`")?.order;
         let transition = voter.vote(&order, (archive, self.also.as_ref()), ignored, &super::teller()).await?;
@@ -65,15 +66,22 @@ impl NodeArgs {
 impl SealArgs {
     pub(super) fn run(self) -> anyhow::Result<()> {
         let roster = Roster::load(&self.roster)?;
-        let mut votes = Votes::new(&roster);
+        let mut votes = Vec::new();
         for path in &self.votes {
             let name = path.display();
             let text = fs::read(path).with_context(|| format!("cannot read {name}"))?;
             let vote: Transition = serde_json::from_slice(&text)
                 .map_err(|_| anyhow!("{name} is not what this release's `tidewatch restore node` prints"))?;
-            votes.add(&name.to_string(), vote)?;
+            votes.push((name.to_string(), vote));
         }
-        let next = votes.join()?;
+        let is_sealed = votes.iter().any(|(_, vote)| roster.transitions().any(|it| it.text == vote.text));
+        let next = if is_sealed {
+            roster
+        } else {
+            let mut sum = Votes::new(&roster);
+            votes.into_iter().try_for_each(|(name, vote)| sum.add(&name, vote))?;
+            sum.join()?
+        };
         copy::extend(&self.roster, &next)?;
         let (epoch, index) = (next.params().epoch, next.first_index());
         Ok(say(format!(

@@ -1,5 +1,6 @@
 //! The file that goes from holder to holder: a change's text, and the signatures so far.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -92,8 +93,18 @@ impl ChangeFile {
 
     pub(crate) fn sign(&mut self, roster: &Roster, terms: &Terms, holder: usize, secret: &HolderSecret) {
         let sign = |purpose| secret.sign(&roster.params().network, purpose, terms);
-        self.signatures.retain(|signature| signature.holder != holder);
-        self.signatures.push(Signature { holder, stage: sign(Purpose::Stage), enact: sign(Purpose::Enact) });
+        let signature = Signature { holder, stage: sign(Purpose::Stage), enact: sign(Purpose::Enact) };
+        if !self.signatures.contains(&signature) {
+            self.signatures.retain(|it| it.holder != holder);
+            self.signatures.push(signature);
+        }
+    }
+
+    /// Keeps the first holders who are enough. A restore's closing holds their sum, so a further one must not change it.
+    pub(crate) fn drop_spare_signatures(&mut self, roster: &Roster) {
+        let mut holders = BTreeSet::new();
+        self.signatures.retain(|it| holders.insert(it.holder));
+        self.signatures.truncate(roster.authority().map_or(0, |it| it.threshold.into()));
     }
 
     /// Takes the signatures of another holder's copy.

@@ -14,9 +14,11 @@ use tidewatch_proof::{
 };
 
 use super::change_file::ChangeFile;
-use super::{RosterPath, list, show};
+use super::{RosterPath, list, show, words};
 
 const VALID_FOR: Duration = Duration::from_hours(30 * 24);
+/// A change that has not been added to for this long may have been given up, and must not slip into the next.
+const SITTING: Duration = Duration::from_mins(15);
 
 #[derive(clap::Subcommand)]
 pub(super) enum Proposal {
@@ -99,6 +101,9 @@ pub(super) struct Draft {
     /// How long from now it can be put in force [default: as the change says so far, or 30d]
     #[arg(long, value_name = "TIME", value_parser = tidewatch_rules::duration::parse)]
     valid_for: Option<Duration>,
+    /// Add to an unsigned change though it was left over 15 minutes ago
+    #[arg(long)]
+    resume: bool,
 }
 
 #[derive(clap::Args)]
@@ -238,9 +243,17 @@ impl Draft {
         };
         let path = self.change.display();
         let successor = file.successor(roster).with_context(|| path.to_string())?;
+        let step = if file.restored_at().is_some() { "finish that restore" } else { "apply it" };
         ensure!(
             !file.is_signed(),
-            "{path} has been signed: apply it or delete it first, or give another --change"
+            "{path} has been signed: {step} or delete it first, or give another --change"
+        );
+        let age = self.change.metadata()?.modified()?.elapsed().unwrap_or_default();
+        ensure!(
+            self.resume || age < SITTING,
+            "{path} has an unsigned change that was left {} minutes ago:\n  {}\nDelete it, or give --resume to add to it",
+            age.as_secs() / 60,
+            words::effects(roster, &successor).join("\n  ")
         );
         Ok((RosterFile { epoch: roster.file().epoch, ..successor.file }, Some(file)))
     }
