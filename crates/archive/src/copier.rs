@@ -8,10 +8,9 @@ use std::time::Instant;
 use futures_util::TryStreamExt;
 use tidewatch_client::Reader;
 use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, Prefix, Roster, Snapshot};
+use tidewatch_proof::{Entry, Prefix, Roster, Snapshot, Tip};
 
 use crate::source::{Source, pages};
-use crate::tip::Tip;
 use crate::{Archive, Error, Result, Segment, lost, pace};
 
 /// A recent segment begins at a multiple of this, so that it replaces the small ones before it.
@@ -263,7 +262,9 @@ impl Copier {
     /// Writes the entries from `start` to the tip, and reads back whichever copier's segment is there then.
     async fn store(&mut self, source: &impl Source, start: u64, snapshot: Option<Snapshot>) -> Result<()> {
         let (indices, after) = (start..self.tip.tree.size(), source.prefix(&self.tip.tree).await);
-        self.tip.check_roster(&source.roster())?;
+        if let Some(epoch) = self.tip.other_roster(&source.roster()) {
+            return Err(Error::OtherChange(epoch - 1));
+        }
         let after = after?;
         self.archive.check_place().await?;
         self.archive.store_roster(source.roster(), &mut self.rosters, &mut self.mended).await?;

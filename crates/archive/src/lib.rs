@@ -20,7 +20,6 @@ mod s3;
 mod segment;
 mod server;
 mod source;
-mod tip;
 mod unmarked;
 mod upkeep;
 mod witness;

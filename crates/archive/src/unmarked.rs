@@ -1,6 +1,7 @@
 //! The whole segments before the first mark of a log that began under 0.1.0. Only their entries prove their snapshots.
 
-use crate::tip::Tip;
+use tidewatch_proof::Tip;
+
 use crate::{Archive, Error, Result, Segment};
 
 impl Archive {

@@ -10,7 +10,7 @@ use tidewatch_proof::{Prefix, Snapshot};
 use tidewatch_protocol::Log;
 use tidewatch_store::Store;
 
-use crate::aside;
+use crate::{aside, floors};
 
 const FILE: &str = "adoption";
 
@@ -41,6 +41,7 @@ pub(crate) fn apply(folder: &Path, store: &mut Store) -> io::Result<()> {
             };
             aside::keep(folder, &own).map_err(unkept)?;
         }
+        floors::keep_floor(folder, &snapshot)?;
         store.adopt(&prefix.tree, &snapshot)?;
     }
     fs::remove_file(folder.join(FILE))

@@ -1,6 +1,6 @@
 //! The logs that a node has skipped past, which it keeps until enough archives have served the very same entries.
 //!
-//! Each is in a folder `aside-FROM-TO` within the data folder, which `tidewatch audit` can read. It has no journal.
+//! Each is in a folder `aside-FROM-TO` within the data folder, which `audit` and `archive copy` can read. It has no journal.
 
 use std::fs::{self, File};
 use std::io::{self, Seek};
@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 use tidewatch_proof::Params;
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_store::{FolderDisk, Inspection};
+
+use crate::floors;
 
 const PREFIX: &str = "aside-";
 /// A folder that is being made or removed.
@@ -47,7 +49,10 @@ pub(crate) fn keep(data: &Path, indices: &Range<u64>) -> io::Result<()> {
     fs::create_dir(&draft)?;
     let volume = |name: &str| Some(name.strip_prefix("log-")?.split_once('.')?.0.to_owned());
     let last = names.iter().filter_map(|name| volume(name)).max();
-    for name in names.iter().filter(|name| name.starts_with("log-") || name.starts_with("checkpoint.")) {
+    for name in names
+        .iter()
+        .filter(|name| ["log-", "checkpoint.", floors::PREFIX].iter().any(|it| name.starts_with(it)))
+    {
         // The store only removes the earlier volumes, and may write to the last.
         let is_done_with = volume(name).is_some() && volume(name) < last;
         if !(is_done_with && fs::hard_link(data.join(name), draft.join(name)).is_ok()) {

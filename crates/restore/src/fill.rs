@@ -48,6 +48,7 @@ pub(crate) async fn from_archive(
     if let Some((prefix, snapshot)) = start.filter(|_| store.frontier().size() == 0) {
         // A disk that is left may have the last sound copy of what it skips.
         tidewatch_node::owe_all_checks(folder)?;
+        tidewatch_node::keep_floor(folder, &snapshot)?;
         store.adopt(&prefix.tree, &Snapshot { first_mark: first_mark.or(own.first_mark()), ..snapshot })?;
         tell(Notice::Warning(format!(
             "The node begins at index {}. Keep {place}, and serve it as one of the roster's archives, since the earlier entries are on no node.",

@@ -78,6 +78,8 @@ pub mod path {
     pub const UNSEALED: &str = "/v1/unsealed";
     /// `GET` with a [`ConsistencyQuery`](super::ConsistencyQuery), for a [`Consistency`](super::Consistency).
     pub const CONSISTENCY: &str = "/v1/consistency";
+    /// `GET` the [`Snapshot`](tidewatch_proof::Snapshot) at which a node's own log begins, in Borsh.
+    pub const FLOOR: &str = "/v1/floor";
     /// `GET` with a [`Nonce`](super::Nonce), for a [`FreshProof`](tidewatch_proof::FreshProof) once a round has sealed it.
     pub const NONCE: &str = "/v1/nonces/{nonce}";
     /// `GET` a [`RosterStatus`](super::RosterStatus). The four paths below are answered in every condition too.

@@ -48,6 +48,8 @@ pub(crate) struct Archives {
     pub(crate) statuses: Mutex<Vec<ArchiveStatus>>,
     /// Sentences on its skip, and on what that has left to do.
     pub(crate) progress: Mutex<Vec<String>>,
+    /// Sentences on saved readings whose last copy may be in danger.
+    pub(crate) faults: Mutex<Vec<String>>,
     /// Where its unchecked entries begin, or `u64::MAX` if it has none. It is 0 until they have been read from the disk.
     pub(crate) unchecked_from: AtomicU64,
 }
@@ -80,9 +82,21 @@ pub struct ArchiveStatus {
 impl Archives {
     pub(crate) fn new(log: Reader, node: &Node) -> Self {
         let (bridge, given) = (node.bridge.clone(), node.roster.clone());
-        let (remotes, legs, statuses, progress, unchecked_from) = Default::default();
+        let (remotes, legs, statuses, progress, faults, unchecked_from) = Default::default();
         let [borrowers, searchers] = [BORROWERS_MAX, SEARCHERS_MAX].map(Semaphore::new);
-        Self { log, bridge, given, remotes, legs, borrowers, searchers, statuses, progress, unchecked_from }
+        Self {
+            log,
+            bridge,
+            given,
+            remotes,
+            legs,
+            borrowers,
+            searchers,
+            statuses,
+            progress,
+            faults,
+            unchecked_from,
+        }
     }
 
     /// `None` while the roster has no retention.
@@ -104,6 +118,10 @@ impl Archives {
     /// Sentences on what the node is waiting for from the archives.
     pub(crate) fn waits(&self) -> impl Iterator<Item = String> {
         lock(&self.progress).clone().into_iter()
+    }
+
+    pub(crate) fn faults(&self) -> Vec<String> {
+        lock(&self.faults).clone()
     }
 
     pub(crate) fn roster(&self) -> Arc<Roster> {

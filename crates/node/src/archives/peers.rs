@@ -39,6 +39,23 @@ pub(crate) struct Peers {
     quorum: usize,
 }
 
+/// Those that have left with the last change, and before it.
+pub(crate) struct Leavers {
+    newest: Peers,
+    earlier: Peers,
+}
+
+impl Leavers {
+    pub(crate) fn offer(&self, index: u64) -> bool {
+        self.newest.offer(index) || self.earlier.offer(index)
+    }
+
+    /// As [`Peers::first_held`]. Those of the last change wait for their release, so only a further change gives them up.
+    pub(crate) fn first_held(&self, index: u64, is_given_up: bool) -> u64 {
+        self.newest.first_held(index, false).min(self.earlier.first_held(index, is_given_up))
+    }
+}
+
 #[derive(Clone)]
 struct Word {
     held: Range<u64>,
@@ -54,9 +71,13 @@ impl Peers {
     }
 
     /// The same for those that have left the roster, and may be running until they are released.
-    pub(crate) async fn ask_leavers(roster: &Roster, own: Option<[u8; 32]>) -> Self {
+    pub(crate) async fn ask_leavers(roster: &Roster, own: Option<[u8; 32]>) -> Leavers {
         let leavers = roster.directory().peers().iter().filter(|it| it.seat.is_none());
-        Self::ask_these(roster, leavers.map(|it| &it.record), own).await
+        let (newest, earlier): (Vec<_>, Vec<_>) = leavers.partition(|it| it.last_seat.is_some());
+        let [newest, earlier] =
+            [newest, earlier].map(|it| Self::ask_these(roster, it.into_iter().map(|it| &it.record), own));
+        let (newest, earlier) = tokio::join!(newest, earlier);
+        Leavers { newest, earlier }
     }
 
     async fn ask_these(
@@ -225,6 +246,13 @@ mod tests {
         let leavers = peers(&[(4096, 0), (8192, 0)]);
         assert_eq!([false, true].map(|it| leavers.first_held(512, it)), [512, 4096]);
         assert_eq!([5000, END].map(|it| leavers.first_held(it, true)), [5000, u64::MAX]);
+    }
+
+    #[test]
+    fn no_silence_gives_up_a_node_that_has_left_with_the_last_change() {
+        let leavers = Leavers { newest: peers(&[]), earlier: peers(&[(4096, 0); 3]) };
+        assert_eq!(leavers.first_held(512, true), 512);
+        assert_eq!(Leavers { newest: leavers.earlier, earlier: leavers.newest }.first_held(512, true), 4096);
     }
 
     #[test]

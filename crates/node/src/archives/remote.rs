@@ -17,7 +17,7 @@ use tokio::time::Instant;
 const SHORT_BYTES_MAX: usize = 2 << 10;
 const PIECE_BYTES_MAX: usize = PIECE_ENTRIES as usize * Entry::BYTES_MAX + (4 << 10);
 /// Enough for the states of 150,000 sensors.
-const SNAPSHOT_BYTES_MAX: usize = 16 << 20;
+pub(super) const SNAPSHOT_BYTES_MAX: usize = 16 << 20;
 
 pub(crate) type Answer<T> = Result<T, String>;
 

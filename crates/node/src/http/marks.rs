@@ -5,11 +5,15 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use tidewatch_client::api::{Problem, path};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use tidewatch_client::api::{BINARY, Problem, path};
 use tidewatch_proof::{Receipt, SensorId, StateProof, TimeProof};
 
 use super::read::Otherwise;
-use crate::failure::{Answer, NoQuery};
+use crate::failure::{Answer, Failure, NoQuery};
+use crate::floors;
 use crate::service::Api;
 use crate::service::recency::Recency;
 
@@ -57,4 +61,17 @@ pub(super) async fn state_proof(
     let sensor = api.known(sensor?.0, recency).await?;
     api.end(recency).await?;
     api.read(move |log| log.state_proof(sensor)).await.map(Json)
+}
+
+/// The snapshot at which the node's own log begins
+///
+/// A new archive can begin there, whatever is lost before it.
+#[utoipa::path(get, path = path::FLOOR, tag = "read", responses(
+    (status = 200, description = "The snapshot, as an archive's segment has it", content_type = "application/octet-stream", body = Vec<u8>),
+    (status = 404, description = "The node has dropped nothing, or has not kept that snapshot", body = Problem), Otherwise,
+))]
+pub(super) async fn floor(State(api): State<Arc<Api>>, _: NoQuery) -> Result<Response, Failure> {
+    let bytes = api.on_disk(|api| Ok(floors::read(&api.data, api.log.floor()))).await?;
+    let lacking = || Failure::lasting(StatusCode::NOT_FOUND, "this node has no snapshot at its floor");
+    Ok(([(CONTENT_TYPE, BINARY)], bytes.ok_or_else(lacking)?).into_response())
 }

@@ -26,8 +26,8 @@ use crate::archives::checks::Check;
 use crate::archives::looks::{Look, holdings, nth_largest, shared_end};
 use crate::archives::peers::{Peers, STALL_LONG};
 use crate::archives::{ArchiveStatus, lock};
-use crate::aside;
 use crate::service::Api;
+use crate::{aside, floors};
 
 /// The pause between two looks grows by this with each node, so that an archive is asked 16 times a second at most.
 const PAUSE_PER_NODE: Duration = Duration::from_millis(60);
@@ -49,6 +49,8 @@ struct Keeper {
     lots: RandomState,
     /// When a node last said that it holds the first unchecked entry, or else when this one started.
     offered_at: Instant,
+    /// Whether its unchecked entries were on at most f nodes when it last asked.
+    is_exposed: bool,
 }
 
 /// Looks at the archives for ever, or until a snapshot waits for the node's next start.
@@ -56,8 +58,16 @@ pub(crate) async fn keep(api: Arc<Api>) {
     let (unchecked, folder) = (Unchecked::load(&api.data).await, api.data.clone());
     let asides = spawn_blocking(move || aside::list(&folder)).await.into_iter().flatten().flatten().collect();
     let (lots, offered_at) = (RandomState::new(), Instant::now());
-    let mut keeper =
-        Keeper { api, unchecked, skip: Skip::default(), asides, strays: Vec::new(), lots, offered_at };
+    let mut keeper = Keeper {
+        api,
+        unchecked,
+        skip: Skip::default(),
+        asides,
+        strays: Vec::new(),
+        lots,
+        offered_at,
+        is_exposed: false,
+    };
     keeper.report_waits();
     loop {
         let roster = keeper.api.archives.roster();
@@ -71,6 +81,7 @@ pub(crate) async fn keep(api: Arc<Api>) {
             pause = pause.min(PAUSE_BEHIND_MAX);
         }
         keeper.skip.wait = None;
+        keeper.strays.retain(|it| aside::path(&keeper.api.data, it).exists());
         if let Some(retention) = &roster.file().retention {
             let mut looks = Look::at_all(keeper.api.archives.remotes(), &roster).await;
             mend(&keeper.api.log, &looks, retention.copies_needed()).await;
@@ -135,7 +146,11 @@ impl Keeper {
         if peers.offer(start) || leavers.offer(start) {
             self.offered_at = Instant::now();
         }
-        peers.settled().clamp(start, leavers.first_held(start, self.offered_at.elapsed() >= STALL_LONG))
+        let floor = self.api.log.floor();
+        let end =
+            peers.settled().clamp(start, leavers.first_held(start, self.offered_at.elapsed() >= STALL_LONG));
+        self.is_exposed = !peers.keep(&(end..floor));
+        end
     }
 
     /// Removes a log whose indices the archives have served from `tree`, if that begins with it.
@@ -174,8 +189,17 @@ impl Keeper {
         let floor = spawn_blocking(move || next_floor(&log, vouched, &own)).await.ok()?.ok()??;
         let tree = floor.tree();
         let served = self.check(&tree, start..tree.size()).run(looks, copies).await?;
+        if served < tree.size() {
+            return None;
+        }
+        let (folder, log) = (self.api.data.clone(), self.api.log.clone());
+        // A full disk needs the drop all the more.
+        if let Ok(Err(error)) = spawn_blocking(move || floors::prepare(&folder, &log, served)).await {
+            warn!("The data folder cannot keep the sensors' states at its next floor: {error}");
+        }
         // The floor rises with the next checkpoint, which takes a round.
-        (served == tree.size()).then(|| self.api.bridge.want_seal()).map(|()| floor)
+        self.api.bridge.want_seal();
+        Some(floor)
     }
 
     fn report_waits(&self) {
@@ -202,8 +226,14 @@ impl Keeper {
             let path = aside::path(&self.api.data, indices);
             format!("It keeps its old log in {} until enough archives have served that.", path.display())
         });
-        let stray = self.strays.first().map(|indices| self.describe_stray(indices));
-        *lock(&self.api.archives.progress) = [wait, unchecked, aside, stray].into_iter().flatten().collect();
+        let exposed = unchecked.as_ref().filter(|_| self.is_exposed).map(|_| {
+            "Too few nodes that answer hold what it has skipped, so one that is down or has left may have the last copy. Empty \
+             or retire none until the archives have served that."
+                .into()
+        });
+        let strays = self.strays.iter().map(|indices| self.describe_stray(indices));
+        *lock(&self.api.archives.faults) = exposed.into_iter().chain(strays).collect();
+        *lock(&self.api.archives.progress) = wait.into_iter().chain(unchecked).chain(aside).collect();
     }
 
     fn report(&self, looks: &[Look]) {

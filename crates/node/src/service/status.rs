@@ -42,6 +42,9 @@ pub struct NodeStatus {
     /// What an operator must mend in its roster, though the node may be healthy. The summary repeats these sentences.
     #[serde(default)]
     pub roster_faults: Vec<String>,
+    /// The same for saved readings whose last copy may be in danger.
+    #[serde(default)]
+    pub history_faults: Vec<String>,
     /// Its name in the roster; null if it has none.
     #[serde(default)]
     pub name: Option<String>,
@@ -182,7 +185,8 @@ impl Api {
         let outdated = (params.protocol == 1).then(|| PROTOCOL_1.to_owned());
         let roster_faults = Vec::from_iter(outdated.into_iter().chain(self.comparison.alarm()));
         summary.extend(self.archives.waits().map(|sentence| format!(" {sentence}")));
-        summary.extend(roster_faults.iter().map(|sentence| format!(" {sentence}")));
+        let history_faults = self.archives.faults();
+        summary.extend(history_faults.iter().chain(&roster_faults).map(|sentence| format!(" {sentence}")));
         summary.extend(self.access.iter().flat_map(|it| it.troubles()).map(|trouble| format!(" {trouble}")));
         NodeStatus {
             status: api::Status {
@@ -196,6 +200,7 @@ impl Api {
             condition,
             summary,
             roster_faults,
+            history_faults,
             name: snapshot
                 .place
                 .seat()

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidewatch_disk::{Disk, MemoryDisk};
 use tidewatch_proof::{Hash, Valley};
-use tidewatch_protocol::{Recovered, journal_memory, reset_journal};
+use tidewatch_protocol::{Log, Recovered, journal_memory, reset_journal};
 use tidewatch_store::{Owner, Store};
 
 use super::findings::Doubt;

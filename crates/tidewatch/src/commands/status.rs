@@ -53,8 +53,10 @@ impl Args {
             |(_, status): &&Asked| status.as_ref().is_ok_and(|s| s.condition == Condition::Healthy);
         let healthy = asked.iter().filter(is_healthy).count();
         ensure!(healthy == asked.len(), "healthy nodes: {healthy} of {}", asked.len());
-        let fault =
-            asked.iter().find_map(|(url, status)| Some((url, status.as_ref().ok()?.roster_faults.first()?)));
+        let fault = asked.iter().find_map(|(url, status)| {
+            let status = status.as_ref().ok()?;
+            Some((url, status.roster_faults.first().or(status.history_faults.first())?))
+        });
         fault.map_or(Ok(()), |(url, fault)| bail!("{url}: {}", fault.replace(char::is_control, " ")))
     }
 }

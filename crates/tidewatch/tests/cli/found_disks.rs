@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 use tidewatch_archive::MadeUpLog;
-use tidewatch_node::Node;
+use tidewatch_node::{Condition, Node};
 use tidewatch_proof::{Change, Entry, SensorId};
 use tidewatch_protocol::Log;
 use tidewatch_store::{Owner, Store};
@@ -123,8 +123,14 @@ fn a_node_that_skips_ahead_keeps_an_old_log_that_the_archives_have_only_the_indi
     write_folder(site, &stray);
     site.write("nodes.toml", &site.read("roster.toml"));
     site.start_node(3);
-    site.wait_for_status(3, |it| it.summary.contains("has FORKED"));
+    site.wait_for_status(3, |it| it.summary.contains("has FORKED") && it.condition == Condition::Healthy);
     site.write("kept.json", &serde_json::to_string(&stray.receipt(stray.size() - 2)).unwrap());
     let folder = format!("node-3/data/aside-0-{}", stray.size());
     site.run(&format!("audit --roster first.toml --receipt kept.json {folder}"), "");
+    assert!(
+        String::from_utf8_lossy(&site.output(&format!("status {}", site.address(3)), "").stderr)
+            .contains("has FORKED")
+    );
+    site.run(&format!("archive copy --roster first.toml --once --from-node {folder} east"), "");
+    assert!(site.run("archive export --roster first.toml east", "").contains("level=9.9"));
 }

@@ -4,7 +4,9 @@ use std::fs;
 
 use tidewatch_proof::{Change, Entry};
 
+use crate::drops::floor;
 use crate::harness::Site;
+use crate::late_archives::half_dropped;
 use crate::retention::Guided;
 
 fn rot(site: &Site, node: usize, entry: &Entry) {
@@ -67,4 +69,38 @@ fn rot_beside_the_closing_of_an_epoch_spares_what_comes_before_it_too() {
     let said = site.fail("archive copy --once --from-node node-0/node.toml east", "");
     assert!(said.contains("only 2048 of"), "{said}");
     site.run("audit east", "");
+}
+
+#[test]
+fn two_disks_that_have_dropped_history_restore_a_valley_without_its_archives() {
+    let mut guided = half_dropped();
+    (0..2).for_each(|archive| guided.stop_archive(archive));
+    let site = &mut guided.site;
+    let (saved, floor) = (site.submit(1, "level=9.9"), floor(site, 2));
+    site.wait_for_status(2, |it| Some(it.status.log_size) > saved["index"].as_u64());
+    site.node(2).stop();
+    site.nodes.fill_with(|| None);
+    site.shell("rm -r north south node-[01]/data");
+    site.run("archive copy --once --from-node node-2/node.toml east", "");
+    assert!(site.run("audit east node-2/data", "").contains(&format!("east: sound from index {floor}")));
+    site.restore(&["east"]);
+    site.submit(1, "level=1");
+    assert_eq!(site.get(0, &format!("/v1/receipts/{}", saved["index"]))["entry"], saved["entry"]);
+}
+
+/// Earlier releases kept no states at the floor.
+#[test]
+fn a_folder_without_the_states_at_its_floor_begins_an_archive_at_the_next_that_it_has() {
+    let (mut guided, ..) = Guided::with_history(|log| {
+        log.grow_to(3000, 1..8);
+        log.seconds += 7 * 86_400;
+        log.grow_to(22_000, 1..7);
+    });
+    guided.follow("Bounding the nodes' disks");
+    guided.wait_for_floors(0..1, 2000);
+    let site = &mut guided.site;
+    site.node(0).stop();
+    site.shell("rm node-0/data/floor-*");
+    site.run("archive copy --once --from-node node-0/data east", "");
+    assert!(site.run("audit east north", "").contains("east: sound from index 16384"));
 }

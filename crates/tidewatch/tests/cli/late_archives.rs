@@ -162,10 +162,8 @@ fn a_late_archive_places_the_first_mark_only_where_nothing_that_is_left_can_show
     }
 }
 
-/// Only the lost entries lead to the states that a segment's snapshot needs.
 #[test]
-#[should_panic(expected = "no archive takes what the nodes hold")]
-fn known_issue_a_new_archive_takes_the_end_of_a_lost_segment_that_the_nodes_still_hold() {
+fn a_new_archive_takes_the_end_of_a_lost_segment_that_the_nodes_still_hold() {
     let (guided, _) = Guided::old();
     let _archives = crate::drops::Archives::honest(&guided.site);
     guided.wait_for_floors(0..4, 11_000);
@@ -176,4 +174,11 @@ fn known_issue_a_new_archive_takes_the_end_of_a_lost_segment_that_the_nodes_stil
     site.wait_for_status(0, |it| it.retention.iter().flat_map(|it| &it.archives).all(|it| it.size <= 11_264));
     site.run("archive copy --once --from 11776 east", "");
     assert!(start_of(site, "east") <= floor(site, 0), "no archive takes what the nodes hold");
+
+    // One that is given no index finds the same place, and the nodes drop again.
+    let floor = floor(site, 0);
+    site.run("archive copy --once west", "");
+    assert_eq!(start_of(site, "west"), floor);
+    let _copiers = go_by(site, ["east", "west"], 1);
+    guided.wait_for_floors(0..4, floor);
 }

@@ -1,5 +1,5 @@
 use std::num::NonZeroU64;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,8 +31,8 @@ pub(super) struct Args {
     /// Stop at the log's present end
     #[arg(long)]
     once: bool,
-    /// With --once: read the data folder of the stopped node that has this config file, if no node can serve any more
-    #[arg(long, value_name = "FILE", requires = "once")]
+    /// With --once: read the data folder of the stopped node that has this config file, or a copy of such a folder
+    #[arg(long, value_name = "FILE|FOLDER", requires = "once")]
     from_node: Option<PathBuf>,
     /// How often to copy what is new. A valley that loses every disk loses about so much
     #[arg(long, value_name = "TIME", default_value = "10s", value_parser = tidewatch_rules::duration::parse, conflicts_with = "once")]
@@ -43,7 +43,7 @@ pub(super) struct Args {
     #[arg(long, value_name = "COUNT", default_value_t = SEGMENT_ENTRIES)]
     segment_entries: u64,
     /// Let a new archive begin at about this index, and give it none of the earlier history
-    #[arg(long, value_name = "INDEX", conflicts_with = "from_node")]
+    #[arg(long, value_name = "INDEX")]
     from: Option<NonZeroU64>,
 }
 
@@ -102,6 +102,9 @@ impl Args {
     }
 
     async fn create(&self, mut roster: Arc<Roster>) -> anyhow::Result<Archive> {
+        if let Some(path) = &self.from_node {
+            return self.create_from_node(path, roster).await.with_context(|| path.display().to_string());
+        }
         if self.from.is_some() || roster.file().retention.is_some() {
             roster = self.connect.newest_roster(roster).await;
         }
@@ -123,6 +126,16 @@ impl Args {
             self.archive,
             archive.start()
         ));
+        Ok(archive)
+    }
+
+    async fn create_from_node(&self, path: &Path, roster: Arc<Roster>) -> anyhow::Result<Archive> {
+        let (node, from) = (StoppedNode::open(path, roster.clone())?, self.from.map_or(0, NonZeroU64::get));
+        let Some(Beginning { before, snapshot }) = node.beginning(from, self.segment_entries)? else {
+            return Ok(Archive::open_or_create(&self.archive, roster, self.segment_entries).await?);
+        };
+        let archive = Archive::create_after(&self.archive, &before, &snapshot, &node).await?;
+        warn(format!("{}: it begins at index {}. Keep the older archives.", self.archive, archive.start()));
         Ok(archive)
     }
 

@@ -149,14 +149,19 @@ impl Sign {
 }
 
 impl Apply {
-    async fn run(self, json: bool) -> anyhow::Result<()> {
-        let mut file = ChangeFile::load_all(&self.copies)?;
+    fn load(&self) -> anyhow::Result<ChangeFile> {
+        let file = ChangeFile::load_all(&self.copies)?;
         ensure!(
             file.restored_at().is_none(),
             "{} RESTORES the valley, and would void the receipts of all that was saved since it was proposed. If the valley \
              runs, delete that file, and propose again whatever else it changes. Otherwise go on with `tidewatch restore node`",
             self.copies[0].display()
         );
+        Ok(file)
+    }
+
+    async fn run(self, json: bool) -> anyhow::Result<()> {
+        let mut file = self.load()?;
         let (roster, _, saved) = update(&self.roster).await?;
         let last = roster.transitions().next_back().filter(|last| last.text == file.text);
         // A change that is in motion is seen through, and the file is tried again at the end.

@@ -1,23 +1,26 @@
 //! What the entries so far come to.
 
-use tidewatch_proof::merkle::Frontier;
-use tidewatch_proof::{Entry, LogState, Roster, Snapshot, epoch_of};
+use crate::merkle::Frontier;
+use crate::{Entry, LogState, Roster, Snapshot, epoch_of};
 
-use crate::{Error, Result};
-
-/// The tree and the state at the end of what has been copied.
+/// The tree and the state at the end of some entries.
 #[derive(Debug, Default)]
-pub(crate) struct Tip {
-    pub(crate) tree: Frontier,
+pub struct Tip {
+    /// The tree of them all.
+    pub tree: Frontier,
     state: LogState,
     /// The newest mark as it was logged, and the tree before it.
     mark: Option<(Frontier, Entry)>,
-    pub(crate) first_mark: Option<u64>,
+    /// The index of the log's first mark.
+    pub first_mark: Option<u64>,
 }
 
 impl Tip {
     /// The tip at a snapshot that has been checked against `tree`.
-    pub(crate) fn at(snapshot: &Snapshot, tree: &Frontier) -> Self {
+    ///
+    /// # Panics
+    /// If that check fails.
+    pub fn at(snapshot: &Snapshot, tree: &Frontier) -> Self {
         Self {
             tree: tree.clone(),
             state: snapshot.state_after(tree).expect("the snapshot was checked"),
@@ -26,7 +29,8 @@ impl Tip {
         }
     }
 
-    pub(crate) fn extend(&mut self, entries: &[Entry]) {
+    /// Takes in the next entries.
+    pub fn extend(&mut self, entries: &[Entry]) {
         self.state.extend(self.tree.size(), entries);
         for entry in entries {
             if entry.is_mark() {
@@ -37,25 +41,25 @@ impl Tip {
         }
     }
 
-    /// Fails if the newest mark names another roster for its epoch, as it does if `roster` has a change that a restore undid.
-    pub(crate) fn check_roster(&self, roster: &Roster) -> Result<()> {
-        let Some((_, mark)) = &self.state.mark else { return Ok(()) };
+    /// The epoch of the newest mark's roster, if `roster` has another there, as it does with a change that a restore undid.
+    pub fn other_roster(&self, roster: &Roster) -> Option<u32> {
+        let (_, mark) = self.state.mark.as_ref()?;
         let epoch = mark.next_epoch();
-        let is_known = roster.edition(epoch).is_none_or(|edition| edition.hash == mark.roster);
-        is_known.then_some(()).ok_or(Error::OtherChange(epoch - 1))
+        roster.edition(epoch).filter(|edition| edition.hash != mark.roster).map(|_| epoch)
     }
 
     /// The epoch that has logged the newest mark, or 0.
-    pub(crate) fn epoch(&self) -> u32 {
+    pub fn epoch(&self) -> u32 {
         self.state.mark.as_ref().map_or(0, |(_, mark)| epoch_of(mark.round))
     }
 
     /// Whether a mark bears its states out.
-    pub(crate) fn is_proved(&self) -> bool {
+    pub fn is_proved(&self) -> bool {
         self.mark.is_some() && self.snapshot().state_after(&self.tree).is_ok()
     }
 
-    pub(crate) fn snapshot(&self) -> Snapshot {
+    /// All that is needed to go on from here.
+    pub fn snapshot(&self) -> Snapshot {
         let (before, mark) = self.mark.clone().unzip();
         Snapshot {
             before: before.unwrap_or_else(|| self.tree.clone()),
