@@ -14,17 +14,17 @@ use crate::late_archives::half_dropped;
 
 const SIGN: &str = "roster sign --key holder-0.key --yes";
 
-/// Runs a node's step as a shell does that leads its output to `STEP-ID`.
+/// Runs a node's step as a shell does that leads its output to `STEP.ID`.
 fn step(site: &Site, name: &str, node: usize, more: &str) -> bool {
     let output = site.output(&format!("restore {name} -c node-{node}/node.toml{more}"), "");
-    fs::write(site.path(&format!("{name}-{node}")), output.stdout).expect("room on the disk");
+    fs::write(site.path(&format!("{name}.{node}")), output.stdout).expect("room on the disk");
     output.status.success()
 }
 
 /// The files of a step that are not empty.
 fn outputs(site: &Site, name: &str) -> String {
     let is_there = |name: &String| fs::metadata(site.path(name)).is_ok_and(|it| it.len() > 0);
-    (0..4).map(|node| format!("{name}-{node}")).filter(is_there).map(|it| format!(" {it}")).collect()
+    (0..4).map(|node| format!("{name}.{node}")).filter(is_there).map(|it| format!(" {it}")).collect()
 }
 
 /// A stopped valley that has lost two disks, and the receipt of its last reading.
@@ -73,7 +73,7 @@ impl Tired<'_> {
             6 => _ = self.site.output("roster set-gauge 6 --name weir", ""),
             7 => {
                 let (name, more) = [("offer", ""), ("node", self.archive)][self.random.random_range(0..2)];
-                self.site.write(&format!("{name}-{node}"), "");
+                self.site.write(&format!("{name}.{node}"), "");
                 let _killed = self.site.spawn(&format!("restore {name} -c node-{node}/node.toml{more}"));
                 thread::sleep(Duration::from_millis(self.random.random_range(0..120)));
             }
@@ -168,7 +168,7 @@ fn so_it_does_under_a_retention() {
     }
 }
 
-/// The valley of [`crippled`], with every node's vote in `node-ID`.
+/// The valley of [`crippled`], with every node's vote in `node.ID`.
 fn voted() -> (Site, Value) {
     let (site, saved) = crippled(pilot());
     site.run("restore propose", "");
@@ -196,7 +196,7 @@ fn a_sealed_restore_whose_voters_are_lost_can_be_tried_again_with_a_disk_that_ha
     site.run("restore propose", "");
     site.run(SIGN, "");
     assert!((0..3).all(|node| step(&site, "node", node, "")));
-    site.run("restore seal node-0 node-1 node-2", "");
+    site.run("restore seal node.0 node.1 node.2", "");
     site.shell("rm -r change.toml node-[0-2]/data; cp roster.toml nodes.toml");
     site.start_node(3);
     eventually(|| "the change".into(), || site.path("node-3/data/change.00000001").exists().then_some(()));
@@ -240,7 +240,7 @@ fn votes_under_more_or_other_holders_spoil_neither_the_seal_nor_a_disk() {
     sign("change.toml", "a");
     sign("change.toml", "b");
     assert!((1..3).all(|node| step(&site, "node", node, "")));
-    site.run("restore seal node-0 node-1 node-2", "");
+    site.run("restore seal node.0 node.1 node.2", "");
     site.shell("cp roster.toml nodes.toml");
     site.start_all();
     check_everywhere(&site, &[saved]);
