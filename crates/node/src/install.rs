@@ -143,6 +143,11 @@ pub fn declare_first_boot(node: &Node, mut store: Store) -> Result<()> {
     stamped.and_then(|()| store.declare_first_boot()).map_err(Error::file(&node.config.data))
 }
 
+/// Whether a command has made the node's data folder, and no node has started on it.
+pub fn is_unused(node: &Node) -> Result<bool> {
+    Ok(node.config.data.is_dir() && Stamps::is_unused(node).map_err(Error::file(&node.config.data))?)
+}
+
 /// Declares that the node's data folder is the one that it last ran on. Without this, a copy counts as a lost journal.
 pub fn accept_move(node: &Node) -> Result<()> {
     let data = &node.config.data;

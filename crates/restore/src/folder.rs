@@ -15,6 +15,7 @@ use tidewatch_protocol::{Log, Recovered, reset_journal};
 use tidewatch_store::{FolderDisk, Owner, Store};
 
 use crate::changes::{after, date_of};
+use crate::migrate;
 
 /// How far a node has come in a restore. It has not run since.
 #[derive(Default)]
@@ -119,7 +120,7 @@ pub(crate) fn append(store: &mut Store, entries: &[Entry]) -> io::Result<()> {
 /// its, and its journal speaks for all from there on. An offer lapses, since the node may now save more than it has offered.
 pub fn take_up(node: &Node) -> anyhow::Result<()> {
     if !Note::path(node).exists() && !Note::beside(node).exists() {
-        return Ok(());
+        return migrate::take_up_without_note(node);
     }
     let (disk, Some(note)) = Note::lock(node)? else { return Ok(()) };
     let (path, mut _lock) = (Note::path(node), None);

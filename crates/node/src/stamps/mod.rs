@@ -56,6 +56,11 @@ impl Stamps {
         Self::read_on(Host::of(node)?, store)
     }
 
+    /// Whether a command has made the node's folder, and no node has started on it.
+    pub(crate) fn is_unused(node: &Node) -> io::Result<bool> {
+        Ok(Pair::read(&Host::of(node)?)?.newer().is_some_and(|it| it.is_unused))
+    }
+
     fn read_on(host: Host, store: &Store) -> io::Result<Self> {
         let pair = Pair::read(&host)?;
         let former = pair.newer().and_then(|stamp| stamp.anchor.as_ref()).map(|it| host.place_of(it));

@@ -349,3 +349,16 @@ fn a_folder_that_was_restored_elsewhere_is_accepted_until_the_node_has_voted_on_
     home.vote();
     assert!(bring().unwrap_err().to_string().contains("is older"));
 }
+
+/// The stamps hold no round, so those in the cache look just as they would from before the restore.
+#[test]
+#[should_panic(expected = "it lacks a vote")]
+fn known_issue_a_restored_volume_that_is_first_started_after_a_vote_on_another_is_in_doubt() {
+    let machine = Machine::used();
+    restore_on(&machine, true);
+    let volume = [DATA, KEY].map(|folder| (folder, machine.disk(folder).snapshot()));
+    machine.empty(&[DATA]);
+    machine.vote();
+    volume.iter().for_each(|(folder, disk)| machine.put(folder, disk));
+    assert!(machine.doubt().is_some(), "it lacks a vote");
+}

@@ -149,3 +149,26 @@ fn drops_go_on_once_all_nodes_have_given_up_the_end_of_a_lost_segment() {
     guided.wait_for_floors(0..4, 13_000);
     guided.site.run("audit kept east west", "");
 }
+
+#[test]
+fn status_fails_while_what_a_node_has_skipped_may_have_one_copy_left() {
+    let mut guided = half_dropped();
+    guided.site.shell("rm south/segments/000000/00000001[0-3].seg");
+    guided.site.wait_for_status(0, |it| it.summary.contains("is stuck or damaged"));
+    guided.stop_archive(0);
+    let site = &mut guided.site;
+    [3, 2].into_iter().for_each(|node| wipe(site, node));
+    let wait_for = |site: &Site, is_exposed: bool| {
+        let status = || site.output(&format!("status {}", site.address(3)), "");
+        let fits = |it: &std::process::Output| match is_exposed {
+            true => String::from_utf8_lossy(&it.stderr).contains("may have the last copy"),
+            false => it.status.success(),
+        };
+        eventually(|| format!("{:?}", status()), || Some(status()).filter(fits));
+    };
+    wait_for(site, false);
+    site.nodes[0] = None;
+    wait_for(site, true);
+    site.start_node(0);
+    wait_for(site, false);
+}

@@ -164,3 +164,22 @@ fn a_peer_that_runs_01c2cc0_is_named_and_a_replay_cannot_blame_one_that_is_heard
     let status = site.wait_for_status(0, |status| replay() > 0 && status.protocol.live.len() == 2);
     assert!(!status.summary.contains("version") && status.protocol.banned.is_empty(), "{status:?}");
 }
+
+/// `fixtures/record-restore` made these, on another machine.
+#[test]
+fn a_restore_that_an_earlier_release_has_sealed_starts_with_sound_journals() {
+    for release in ["8bd0aed1", "48088cfe"] {
+        let mut site =
+            unpack(&format!("{}/tests/fixtures/restored-{release}.tar.xz", env!("CARGO_MANIFEST_DIR")));
+        (0..4).for_each(|node| _ = site.run(&format!("accept-move --config node-{node}/node.toml"), ""));
+        site.start_all();
+        let saved = [site.read("receipts").parse().expect("JSON"), site.submit(0, "level=2")];
+        for (node, receipt) in (0..4).zip(saved.iter().cycle()) {
+            site.wait_for_status(node, |it| Some(it.status.log_size) > receipt["index"].as_u64());
+            assert_eq!(
+                site.get(node, &format!("/v1/receipts/{}", receipt["index"]))["entry"],
+                receipt["entry"]
+            );
+        }
+    }
+}
