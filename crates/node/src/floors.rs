@@ -3,16 +3,12 @@
 //! Their hash chains cannot be run backwards, so they are worked out before the entries below go. Each snapshot is a file
 //! `floor-INDEX` that its mark proves. Without it, an archive begins at the first later mark whose states the store has kept.
 
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use tidewatch_proof::merkle::{Frontier, prefix_frontier};
 use tidewatch_proof::{Snapshot, Tip};
-use tidewatch_protocol::PIECE_ENTRIES;
 use tidewatch_store::Reader;
-
-use crate::Beginning;
 
 pub(crate) const PREFIX: &str = "floor-";
 
@@ -31,14 +27,6 @@ pub(crate) fn read(folder: &Path, floor: u64) -> Option<Vec<u8>> {
     fs::read(path(folder, floor)).ok()
 }
 
-/// The segments of at most so many `entries` that have an index and lie within `held`, the longest first.
-pub(crate) fn segments_at(index: u64, entries: u64, held: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    let lengths =
-        std::iter::successors(Some(entries), |it| Some(it / 2)).take_while(|&it| it >= PIECE_ENTRIES);
-    let segments = lengths.map(move |it| index - index % it..(index - index % it).saturating_add(it));
-    segments.filter(move |it| held.start <= it.start && it.end <= held.end)
-}
-
 /// Works out and keeps the snapshot of the log's next floor, and removes those of the floors before its present one.
 pub(crate) fn prepare(folder: &Path, log: &Reader, next: u64) -> io::Result<()> {
     for file in fs::read_dir(folder)?.flatten() {
@@ -51,21 +39,13 @@ pub(crate) fn prepare(folder: &Path, log: &Reader, next: u64) -> io::Result<()> 
     snapshot.map_or(Ok(()), |it| keep_floor(folder, &it))
 }
 
-impl Beginning {
-    /// The earliest first segment of at most `entries` that a folder's log can supply, and that ends after `from`.
-    pub fn in_folder(folder: &Path, log: &Reader, from: u64, entries: u64) -> Option<Self> {
-        let known = match at_floor(folder, log) {
-            Some(_) => log.floor(),
-            None => log.anchor_from(log.floor()).ok()?.0,
-        };
-        segments_at(known.max(from), entries, log.floor()..log.size()).find_map(|it| {
-            Some(Self { before: tree_before(log, it.start)?, snapshot: snapshot_at(folder, log, it.end)? })
-        })
-    }
+/// The first index from which on a folder's snapshots can be worked out.
+pub(crate) fn first_known(folder: &Path, log: &Reader) -> Option<u64> {
+    at_floor(folder, log).map(|_| log.floor()).or_else(|| Some(log.anchor_from(log.floor()).ok()?.0))
 }
 
 /// The proved snapshot after so many of a log's entries.
-fn snapshot_at(folder: &Path, log: &Reader, size: u64) -> Option<Snapshot> {
+pub(crate) fn snapshot_at(folder: &Path, log: &Reader, size: u64) -> Option<Snapshot> {
     let mut tip = at_anchor(log, size).or_else(|| at_floor(folder, log))?;
     while tip.tree.size() < size {
         tip.extend(&log.range(tip.tree.size()..size).ok()?.entries);
@@ -95,7 +75,8 @@ fn proved(snapshot: Snapshot, tree: &Frontier, log: &Reader) -> Option<Tip> {
     snapshot.state_after(tree).is_ok().then(|| Tip::at(&snapshot, tree))
 }
 
-fn tree_before(log: &Reader, index: u64) -> Option<Frontier> {
+/// The tree of a log's entries before this one.
+pub(crate) fn tree_before(log: &Reader, index: u64) -> Option<Frontier> {
     let receipt = log.receipt(index).ok()?;
     let head = receipt.seal.head;
     prefix_frontier(index, &[receipt.entry.leaf()], &receipt.path, head.size, &head.root)

@@ -1,17 +1,20 @@
 //! Where a new archive begins, if it cannot or should not begin with the log.
 
+use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use tidewatch_client::api::{PAGE_ENTRIES_MAX, path};
 use tidewatch_client::{Http, Reader};
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Holding, NodeId, NodeRecord, Snapshot, Tip};
+use tidewatch_protocol::PIECE_ENTRIES;
 
 use super::looks::{Look, first_segments, holdings};
 use super::peers::Peers;
 use super::remote::{Remote, SNAPSHOT_BYTES_MAX};
 use super::snapshots;
-use crate::floors::segments_at;
+use crate::floors::{first_known, snapshot_at, tree_before};
 
 /// A new archive's first segment.
 pub struct Beginning {
@@ -65,6 +68,13 @@ impl Beginning {
             .ok_or("no archive of the roster gives a snapshot from there on that the nodes bear out")
     }
 
+    /// The earliest first segment of at most `entries` that a folder's log can supply, and that ends after `from`.
+    pub fn in_folder(folder: &Path, log: &tidewatch_store::Reader, from: u64, entries: u64) -> Option<Self> {
+        segments_at(first_known(folder, log)?.max(from), entries, log.floor()..log.size()).find_map(|it| {
+            Some(Self { before: tree_before(log, it.start)?, snapshot: snapshot_at(folder, log, it.end)? })
+        })
+    }
+
     /// One that has the index `from`, worked out from the snapshot at some node's floor.
     async fn on_nodes(nodes: &Reader, peers: &Peers, from: u64, entries: u64) -> Option<Self> {
         let (roster, size, first_mark) = (nodes.roster(), nodes.longest().await.ok()?, peers.first_mark());
@@ -115,6 +125,14 @@ impl Beginning {
         }
         None
     }
+}
+
+/// The segments of at most so many `entries` that have an index and lie within `held`, the longest first.
+fn segments_at(index: u64, entries: u64, held: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let lengths =
+        std::iter::successors(Some(entries), |it| Some(it / 2)).take_while(|&it| it >= PIECE_ENTRIES);
+    let segments = lengths.map(move |it| index - index % it..(index - index % it).saturating_add(it));
+    segments.filter(move |it| held.start <= it.start && it.end <= held.end)
 }
 
 async fn read_on(nodes: &Reader, tip: &mut Tip, size: u64) -> Option<()> {
