@@ -6,7 +6,7 @@ use tidewatch_proof::{Kind, Measurement};
 
 use super::value::ValueRule;
 
-/// A row that is dated further ahead of the gauge's clock does not make the rows before it repeats.
+/// A row that is dated further ahead of the gauge's clock may be misdated, and the rows before it new.
 const AHEAD_MS_MAX: u64 = 24 * 3_600_000;
 /// A pause that ends so far ahead of the clock may be a wrong date.
 const CLOCKS_APART_MS_MAX: u64 = 120_000;
@@ -63,12 +63,12 @@ impl Counter {
         (self.counted_ms.1, self.last)
     }
 
-    /// Whether a row is yet to be counted.
+    /// Whether a row is yet to be counted. One whose total `is_highest` of all so far is no repeat.
     pub(super) fn advances_to(
         &mut self,
         (time_ms, total): (u64, Decimal),
         pause: &mut Option<Pause>,
-        now_ms: u64,
+        (now_ms, is_highest): (u64, bool),
     ) -> Result<bool, String> {
         let (first_ms, last_ms) = self.counted_ms;
         let horizon_ms = now_ms.saturating_add(AHEAD_MS_MAX);
@@ -78,7 +78,11 @@ impl Counter {
         let present_ms = now_ms + CLOCKS_APART_MS_MAX;
         let leap =
             pause.filter(|[(since_ms, _), (until_ms, _)]| (*since_ms..*until_ms).contains(&present_ms));
-        if time_ms > last_ms || (time_ms..last_ms).contains(&horizon_ms) {
+        // It is as likely the gauge's own clock that is wrong. So the counter goes back only for a row that it cannot have had.
+        let is_leapt_over =
+            pause.is_some_and(|[(since_ms, _), (until_ms, _)]| (since_ms + 1..until_ms).contains(&time_ms));
+        let is_new = is_leapt_over || is_highest || time_ms < first_ms && total >= self.last;
+        if time_ms > last_ms || is_new && (time_ms..last_ms).contains(&horizon_ms) {
             *pause = leap.filter(|_| time_ms > last_ms).or(Some([self.last_row(), (time_ms, total)]));
             self.counted_ms = (first_ms.min(time_ms), time_ms);
             return Ok(true);

@@ -1,9 +1,39 @@
 //! A counter belongs to its gauge, whichever input brings its totals. So each input takes it over from the last.
+//!
+//! **An instrument has one fingerprint:** all that chooses it, and all by which the input names it. A counter begins anew
+//! when any of that changes, whichever names the owner has declared.
 
+use tidewatch_proof::Kind;
+
+use super::name::{self, Name};
 use super::row_path::RowPath;
 use super::state::State;
-use super::{Decoder, digest};
+use super::{Decoder, Pass, digest};
 use crate::encode;
+
+/// So many names are remembered, for all counters together.
+const NAMES_MAX: usize = 16;
+
+impl Pass<'_> {
+    /// Has a counter begin anew at a total under another name than its last. One of an earlier date is only read again.
+    pub(super) fn mind_names(&mut self, kind: Kind, names: &[Name], time_ms: Option<u64>) {
+        let (counters, added) = (&mut self.state.counters, &mut self.state.added);
+        if time_ms.zip(counters.get(&kind)).is_some_and(|(time_ms, it)| time_ms <= it.last_ms()) {
+            return;
+        }
+        let serial =
+            (added.toa5_serial != 0).then(|| (name::key(name::TOA5_SERIAL, kind), added.toa5_serial));
+        for (key, own) in names.iter().filter(|it| it.is_sure).map(|it| it.hashes(kind)).chain(serial) {
+            match added.counted_by.iter().position(|it| it.0 == key) {
+                Some(at) if std::mem::replace(&mut added.counted_by[at].1, own) != own => {
+                    _ = counters.remove(&kind)
+                }
+                None if added.counted_by.len() < NAMES_MAX => added.counted_by.push((key, own)),
+                _ => {}
+            }
+        }
+    }
+}
 
 impl Decoder {
     /// What tells the states of one declaration's fields from those of another's. It follows the version.

@@ -87,7 +87,7 @@ impl<'a> Record<'a> {
 pub struct Decoder {
     declaration: Declaration,
     state: State,
-    /// A hash of the topic that it is given, or else 0.
+    /// A hash of the topic that it is given or of the sensor that is polled, or else 0.
     subscription: u32,
     has_wildcard: bool,
 }
@@ -113,8 +113,8 @@ impl Decoder {
     pub fn new(declaration: Declaration, saved: &[u8]) -> Self {
         Self {
             state: State::load(saved, declaration.fingerprint()),
+            subscription: declaration.polled.unwrap_or(0),
             declaration,
-            subscription: 0,
             has_wildcard: false,
         }
     }
@@ -165,7 +165,7 @@ impl Decoder {
             // A header holds for its own message only, since other publishers may share the topic.
             self.state.table = table::Table::default();
             self.state.added.titles = table::Titles::default();
-            self.state.added.toa5_station.clear();
+            (self.state.added.toa5_station, self.state.added.toa5_serial) = Default::default();
             self.state.added.preamble.begin_input();
             self.state.added.preamble.begin_table();
             self.state.lines_skipped = 0;

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use std::rc::Rc;
 
 use serde_json::Value;
+use tidewatch_proof::Kind;
 
 use super::declaration::Declaration;
 use super::number::is_nan;
@@ -15,12 +16,16 @@ use super::{marks, prose, sent_again};
 /// The labels of the names that are in no field.
 pub(super) const TOPIC: u32 = 0;
 pub(super) const TOA5: u32 = 1;
+pub(super) const SERIES: u32 = 2;
+pub(super) const TOA5_SERIAL: u32 = 3;
 /// How far below an object a name is looked for, as in `end_device_ids.device_id`.
 const DEPTH_MAX: usize = 3;
 /// A field of one of these names says where its row is from, whenever it changes.
 const PLACES: [&str; 4] = ["station", "stations", "site", "device"];
 /// These may as well hold a value, so they count only with one of the `TAGS`.
 const THINGS: [&str; 7] = ["dev", "gauge", "gage", "location", "logger", "sensor", "serial"];
+/// Other names are unique only within what these fields name.
+const SCOPES: [&str; 3] = ["applicationid", "appid", "tenantid"];
 const TAGS: [&str; 9] = ["id", "no", "nr", "number", "code", "name", "eui", "reference", "serial"];
 
 /// What an input calls its station.
@@ -31,12 +36,19 @@ pub(super) struct Name {
     pub(super) text: Rc<str>,
     /// Whether its place says that it is a name.
     pub(super) is_sure: bool,
+    /// Whether the row's other names are unique only under this one, as under a topic or in an application.
+    pub(super) is_scope: bool,
 }
 
 impl Name {
     /// `None` if the text is empty.
     pub(super) fn new(label: u32, text: &str) -> Option<Self> {
-        (!text.trim().is_empty()).then(|| Self { label, text: text.trim().into(), is_sure: true })
+        (!text.trim().is_empty()).then(|| Self {
+            label,
+            text: text.trim().into(),
+            is_sure: true,
+            is_scope: label == TOPIC,
+        })
     }
 
     /// `None` for a flag of a letter or two, a unit, a date or an amount.
@@ -46,8 +58,17 @@ impl Name {
         let is_name = text.len() > 2
             && if is_number() { is_tag() } else { Unit::named(text).is_none() && !is_nan(text) }
             && prose::has_name(text);
-        is_name.then(|| Self { label, text: text.into(), is_sure: false })
+        is_name.then(|| Self { label, text: text.into(), is_sure: false, is_scope: false })
     }
+
+    /// Hashes of its place with a kind, and of its text. A spreadsheet drops the zeros before a number.
+    pub(super) fn hashes(&self, kind: Kind) -> (u32, u32) {
+        (key(self.label, kind), hash(self.text.trim_start_matches('0').bytes()))
+    }
+}
+
+pub(super) fn key(label: u32, kind: Kind) -> u32 {
+    hash(label.to_le_bytes().into_iter().chain([kind.0]))
 }
 
 /// FNV-1a, since each row needs several, and nobody gains by making a gauge's own input collide.
@@ -82,8 +103,13 @@ pub(super) fn is_naming(field: &str) -> bool {
     let field = &letters[..length];
     let is_tag = |rest: &[u8]| TAGS.iter().any(|tag| tag.as_bytes() == rest);
     let is_tagged = |word: &[u8]| field.strip_prefix(word).or(field.strip_suffix(word)).is_some_and(is_tag);
-    PLACES.iter().any(|word| word.as_bytes() == field)
+    PLACES.iter().chain(&SCOPES).any(|word| word.as_bytes() == field)
         || PLACES.iter().chain(&THINGS).any(|word| is_tagged(word.as_bytes()))
+}
+
+fn is_scope(field: &str) -> bool {
+    let letters = || field.bytes().filter(u8::is_ascii_alphanumeric).map(|it| it.to_ascii_lowercase());
+    SCOPES.iter().any(|scope| letters().eq(scope.bytes()))
 }
 
 /// Adds the names in a JSON object, to which the members of the `way` lead. It leaves out its member `inner`, which has
@@ -112,7 +138,7 @@ pub(super) fn gather(
         };
         let label = label(way.iter().copied().chain([&**field]));
         let name = if is_naming(field) || is_tag() {
-            Name::new(label, &text)
+            Name::new(label, &text).map(|name| Name { is_scope: is_scope(field), ..name })
         } else {
             Name::possible(label, &text).filter(|_| may_name(field) && !is_remark())
         };

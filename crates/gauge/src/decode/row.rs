@@ -8,7 +8,7 @@ use tidewatch_proof::{Kind, Measurement, Reading};
 use super::declaration::{Format, NO_PERIOD, Test};
 use super::field::ONE_OF_A_KIND;
 use super::field::Role;
-use super::name::Name;
+use super::name::{Name, SERIES};
 use super::number::{is_nan, not_a_number, number, ungrouped, with_point};
 use super::sent_again::{OUT_OF_TURN, Sending, with_session};
 use super::station::Signs;
@@ -77,7 +77,7 @@ pub(super) struct Dated<'a> {
     pub(super) time_ms: Option<u64>,
     pub(super) values: Vec<Cell<'a>>,
     pub(super) origin: Origin<'a>,
-    /// What names its station, unless `series` does.
+    /// What names its station.
     pub(super) names: Vec<Name>,
     pub(super) frame: Option<String>,
 }
@@ -105,12 +105,13 @@ impl Pass<'_> {
             return None;
         }
         let series = self.text_for(Test::Series, &others).filter(|_| had_values).map_or(Ok(()), |name| {
-            names = Vec::new();
+            names.extend(Name::new(SERIES, &name).map(|name| Name { is_sure: false, ..name }));
             self.check_series(&name)
         });
         match series.and_then(|()| self.time_ms(&others).map_err(BadInput::Time)) {
             Ok(time_ms) => {
                 self.has_dated |= time_ms.is_some();
+                self.state.note_date(time_ms);
                 values.shrink_to_fit();
                 let declared =
                     self.text_for(Test::Frame, &others).map(|it| with_session(it, found.as_deref()));
@@ -154,7 +155,16 @@ impl Pass<'_> {
         let header =
             cells.iter().filter(|cell| cell.role == Role::Time).find_map(|cell| offset_in(cell.unit?));
         let written = (&*parts[first..].join(" "), texts(Role::Zone).next(), header);
-        self.declaration.time.read(written, self.record.now_ms).map(Some)
+        let time_ms = self.declaration.time.read(written, self.record.now_ms)?;
+        self.check_date(time_ms, written.0).map(Some)
+    }
+
+    /// Refuses a date that is out of range. The gauge's clock may be far behind, which the rows so far then show.
+    pub(super) fn check_date(&self, time_ms: i64, text: &str) -> Result<u64, String> {
+        if self.declaration.polled.is_some() {
+            return Ok(time_ms.max(0) as u64);
+        }
+        self.declaration.time.check_range(time_ms, text, self.record.now_ms, self.state.last_date_ms())
     }
 
     /// Makes a row of the values that are good, and sets each of the others aside.
@@ -201,7 +211,7 @@ impl Pass<'_> {
             faults.push(BadInput::Count(count));
             measurements.clear();
         }
-        let doubt = if let Signs::Field(why) = signs { Some(why) } else { None };
+        let doubt = if let Signs::Field(why) | Signs::Word(why) = signs { Some(why) } else { None };
         // Another station's frame must not pass for the first of this one's.
         let is_new_frame =
             doubt.is_none() && (faults.is_empty() || !measurements.is_empty()) && self.note_sending(sending);
@@ -249,7 +259,8 @@ impl Pass<'_> {
         let no_number = || Fault::Number(not_a_number(&cell.text));
         let raw = Measurement::from_decimal(kind, &text).map_err(|_| no_number())?;
         self.check_station(kind, &row.names, signs).map_err(Fault::Instrument)?;
-        let is_code = raw.is_failure_code() && !self.declaration.is_genuine(kind, &text);
+        let is_code = (raw.is_failure_code() || rule.is_at_end_of_type(kind, &text))
+            && !self.declaration.is_genuine(kind, &text);
         // A counter passes through every number, and is judged by its last.
         if is_code && !(rule.counter && raw.value > 0) {
             return Err(Fault::Number(failure_code(raw)));
@@ -265,6 +276,9 @@ impl Pass<'_> {
             return Err(Fault::Number(format!("the counter cannot stand at {}", quoted(&cell.text))));
         }
         // A total that was summed in binary may be 0.30000000000000004, and then 0.3.
+        self.mind_names(kind, &row.names, time_ms);
+        // A poll is new whatever the gauge's own clock says of it.
+        let time_ms = time_ms.filter(|_| self.declaration.polled.is_none());
         let total = Total { kind, value: value.round_dp(9), code: is_code.then_some(raw), time_ms };
         self.count(total).map_err(Fault::Step)
     }

@@ -112,6 +112,7 @@ pub(super) fn read(pass: &mut Pass<'_>, pack: &RawValue) {
     for ((time_ms, is_dated), records) in moments {
         let values = records.iter().map(|(kind, record)| cell(pass, *kind, record)).collect();
         let kept = Kept(records.iter().map(|(_, record)| *record).collect());
+        pass.state.note_date(is_dated.then_some(time_ms));
         let names = pass.take_names();
         pass.measure(
             &Dated {
@@ -213,7 +214,7 @@ fn moment(pass: &Pass<'_>, seconds: f64) -> Result<(u64, bool), String> {
     }
     let is_absolute = seconds >= RELATIVE_S_MAX;
     let time_ms = if is_absolute { ms } else { ms.saturating_add(now_ms as i64) };
-    Ok((pass.declaration.time.check_range(time_ms, &seconds.to_string(), now_ms)?, is_absolute))
+    Ok((pass.check_date(time_ms, &seconds.to_string())?, is_absolute))
 }
 
 fn cell<'a>(pass: &Pass<'_>, kind: Kind, record: &'a Resolved) -> Cell<'a> {

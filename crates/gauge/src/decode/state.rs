@@ -25,6 +25,7 @@ use crate::encode;
 /// The most that [`Decoder::state`](super::Decoder::state) gives.
 pub const STATE_BYTES_MAX: usize = 3072;
 const VERSION: u8 = 1;
+const DAY_MS: u64 = 86_400_000;
 /// Past this, the topic that has been silent longest is forgotten. A reading has half as many values.
 const RETAINED_TOPICS_MAX: usize = 32;
 
@@ -106,6 +107,12 @@ pub(super) struct Added {
     pub(super) frames: Vec<Seen>,
     /// The header's column that has that number.
     pub(super) frame_column: Option<u16>,
+    /// A hash of the serial number in the last TOA5 header, or 0.
+    pub(super) toa5_serial: u32,
+    /// Hashes of each counter's kind with a place that names its instrument, and of the name that its last total had there.
+    pub(super) counted_by: Vec<(u32, u32)>,
+    /// The day since 1970 of the last dated row.
+    last_day: u16,
 }
 
 impl State {
@@ -135,7 +142,16 @@ impl State {
     pub(super) fn take_counters(&mut self, other: Self) {
         (self.counters, self.added.doubts) = (other.counters, other.added.doubts);
         (self.added.counted_in, self.added.counted_from) = (other.added.counted_in, other.added.counted_from);
-        self.added.histories = other.added.histories;
+        (self.added.histories, self.added.counted_by) = (other.added.histories, other.added.counted_by);
+    }
+
+    pub(super) fn note_date(&mut self, time_ms: Option<u64>) {
+        self.added.last_day =
+            time_ms.and_then(|it| (it / DAY_MS).try_into().ok()).unwrap_or(self.added.last_day);
+    }
+
+    pub(super) fn last_date_ms(&self) -> u64 {
+        u64::from(self.added.last_day) * DAY_MS
     }
 
     /// The owner has named another source, so nothing holds that was learned of the last.

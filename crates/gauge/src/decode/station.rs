@@ -8,7 +8,7 @@ use tidewatch_proof::redact::quoted;
 
 use super::Pass;
 use super::declaration::Test;
-use super::name::{Name, TOPIC, hash};
+use super::name::{Name, SERIES, TOPIC};
 use super::preamble::Standing;
 
 /// So many names are remembered, for all kinds together.
@@ -21,6 +21,8 @@ pub(super) enum Signs {
     Own,
     /// A field has changed, and is as likely a state as a name. This says which, and the cure.
     Field(String),
+    /// The same, but a word has first changed as time went on. That is no reason to keep rain from an alert.
+    Word(String),
     /// Its title has changed, or it lacks the declared name. It is likely another station's, for this reason.
     Other(String),
 }
@@ -37,12 +39,17 @@ impl Pass<'_> {
 
     /// `kind` is the first that the row has.
     pub(super) fn signs(&mut self, kind: Kind, names: &[Name], time_ms: Option<u64>) -> Signs {
-        let (declared, added) = (&self.declaration.station, &mut self.state.added);
-        if self.declaration.conditions.iter().any(|it| it.test == Test::Series)
-            || names.iter().any(|name| declared.has(&name.text))
-        {
+        let declared = &self.declaration.station;
+        if names.iter().any(|name| declared.has(&name.text)) {
             return Signs::Own;
         }
+        if self.declaration.conditions.iter().any(|it| it.test == Test::Series) {
+            // A sensor that is replaced keeps its series, and has another serial number.
+            let own =
+                names.iter().filter(|it| !it.is_scope && declared.texts.0.is_empty() && has_series(names));
+            return self.check_first(kind, own).err().map_or(Signs::Own, Signs::Field);
+        }
+        let added = &mut self.state.added;
         match added.preamble.standing() {
             _ if declared.texts.0.is_empty() => {
                 if let Err(why) = added.preamble.check_title() {
@@ -53,7 +60,10 @@ impl Pass<'_> {
             Standing::Absent if names.is_empty() => {}
             _ => return Signs::Other(UNLISTED.into()),
         }
-        added.constants.check(kind, names, time_ms).err().map_or(Signs::Own, Signs::Field)
+        match added.constants.check(kind, names, time_ms) {
+            Ok(word) => word.map_or(Signs::Own, Signs::Word),
+            Err(why) => Signs::Field(why),
+        }
     }
 
     /// Refuses a value that these signs or names rule out. No gap can take back another station's rain, or its total's step.
@@ -63,7 +73,7 @@ impl Pass<'_> {
             Signs::Field(why) if kind == Kind::RAIN || self.declaration.rule(kind).counter => {
                 Err(why.clone())
             }
-            Signs::Own | Signs::Field(_) => Ok(()),
+            Signs::Own | Signs::Field(_) | Signs::Word(_) => Ok(()),
             Signs::Other(why) => Err(why.clone()),
         }
     }
@@ -71,28 +81,31 @@ impl Pass<'_> {
     /// Refuses a kind from another station than the declared one, or else than its first. That may be a replaced logger.
     fn check_names(&mut self, kind: Kind, names: &[Name]) -> Result<(), String> {
         let declared = &self.declaration.station;
-        if !declared.texts.0.is_empty() {
-            let is_listed = names.iter().any(|name| declared.has(&name.text));
-            return match names.iter().find(|name| name.is_sure).filter(|_| !is_listed) {
-                Some(name) => Err(format!(
-                    "{} is not the declared `station`: add a new logger's name there, or pass over other \
-                         stations with `only`",
-                    quoted(&name.text)
-                )),
-                None => Ok(()),
-            };
+        let is_listed = names.iter().any(|name| declared.has(&name.text));
+        if let Some(name) =
+            names.iter().find(|name| name.is_sure && !is_listed && !declared.texts.0.is_empty())
+        {
+            return Err(format!(
+                "{} is not the declared `station`: add a new logger's name there, or pass over other stations with `only`",
+                quoted(&name.text)
+            ));
         }
+        // Neither a declared name nor a series tells a station from its namesake under another topic.
+        let is_named = is_listed || has_series(names);
+        self.check_first(kind, names.iter().filter(|it| !is_named || it.is_scope && !declared.has(&it.text)))
+    }
+
+    /// Fails if one of these names is not the first that its place has had for this kind.
+    fn check_first<'a>(&mut self, kind: Kind, names: impl Iterator<Item = &'a Name>) -> Result<(), String> {
         let known = &mut self.state.added.stations.1;
-        for name in names.iter().filter(|name| name.is_sure) {
-            let key = hash(name.label.to_le_bytes().into_iter().chain([kind.0]));
-            // A spreadsheet drops the zeros before a number.
-            let own = hash(name.text.trim_start_matches('0').bytes());
+        for name in names.filter(|name| name.is_sure) {
+            let (key, own) = name.hashes(kind);
             match known.iter().find(|it| it.0 == key) {
                 None if known.len() < NAMES_MAX => known.push((key, own)),
                 Some(&(_, first)) if first != own => {
                     return Err(format!(
-                        "it has come under another name before, so {} may be another station's: declare the \
-                         name or names to take as `station`",
+                        "it has come under another name before, so {} may be another station's: declare the name or \
+                         names to take as `station`",
                         quoted(&name.text)
                     ));
                 }
@@ -101,4 +114,8 @@ impl Pass<'_> {
         }
         Ok(())
     }
+}
+
+fn has_series(names: &[Name]) -> bool {
+    names.iter().any(|name| name.label == SERIES)
 }

@@ -66,6 +66,10 @@ impl Pass<'_> {
             && added.rain_pause.is_some_and(|[(_, before), newest]| {
                 newest == (last_ms, last) && last < before && value == before
             });
+        let was_raining = kind == Kind::RAIN
+            && added
+                .rain_pause
+                .is_some_and(|[(_, before), newest]| newest == (last_ms, last) && last > before);
         // The state of an earlier release does not say what its counters have been.
         added.histories.entry(kind).or_insert(History { rising_since_ms: last_ms, peak: Decimal::MAX });
         match time_ms {
@@ -92,7 +96,9 @@ impl Pass<'_> {
                     *history = History { rising_since_ms: at_ms, peak: history.peak.max(last) };
                 }
                 let may_be_short = step.as_ref().map_or(true, |step| step.may_be_short);
-                if may_be_short || self.may_hide_reset(total, (last_ms, last), at_ms) {
+                let is_reset_in_rain =
+                    was_raining && value < last && self.is_reset_due(kind, last_ms..at_ms + 1);
+                if may_be_short || is_reset_in_rain || self.may_hide_reset(total, (last_ms, last), at_ms) {
                     self.decoded.lose(kind, time_ms, Missing::Rain);
                 }
                 step.map(|step| Some(step.measurement))
@@ -107,10 +113,10 @@ impl Pass<'_> {
         let (Total { kind, value, code, .. }, added) = (total, &mut self.state.added);
         let (last_ms, last) = counter.last_row();
         let pause = if kind == Kind::RAIN { &mut added.rain_pause } else { &mut None };
-        let is_next = counter.advances_to((time_ms, value), pause, self.record.now_ms);
         let history = added.histories[&kind];
         let before = added.old_total.take_if(|_| kind == Kind::RAIN);
         let highest = if time_ms < history.rising_since_ms { history.peak.max(last) } else { last };
+        let is_next = counter.advances_to((time_ms, value), pause, (self.record.now_ms, value > highest));
         match is_next {
             Ok(true) => Ok(true),
             _ if value > highest && code.is_none() && (is_next.is_ok() || history.peak <= last) => {
@@ -175,7 +181,9 @@ impl Pass<'_> {
         let since_ms =
             if value >= last && !last.is_zero() { last_ms.saturating_sub(LATE_RESET_MS) } else { last_ms };
         match &rule.resets {
-            Resets::Never | Resets::AtRestart => false,
+            Resets::Never => false,
+            // Rain may have fallen between the last row and the restart.
+            Resets::AtRestart => value < last,
             Resets::Unstated => has_risen && could_be_new && (since_ms / HOUR_MS + 1) * HOUR_MS < at_ms,
             // With no period to show a hole, an hour of silence before the reset is one.
             Resets::Daily(_) if value.is_zero() => {

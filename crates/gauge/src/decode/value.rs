@@ -15,6 +15,8 @@ use super::unit::Unit;
 
 /// A converted value is rounded to millionths, which no instrument resolves.
 const PLACES_MAX: u32 = 6;
+/// So many numbers at each end of a signed type are taken for codes, and twice as many at the top of an unsigned one.
+const CODES_AT_END: i128 = 8;
 
 #[derive(Debug, Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields, expecting = "a table, as in { from = \"Stage\", unit = \"ft\" }")]
@@ -134,6 +136,25 @@ impl ValueRule {
             _ => "its `unit` or a `scale`".into(),
         };
         Err(format!("the input has it in {}, not {}: declare {fix}", quoted(stated), expected.name()))
+    }
+
+    /// Whether a number is at an end of the range of 16, 24 or 32 bits, where sensors keep their codes for no value.
+    ///
+    /// For a sensor that looks down, each would mean low water. So its codes count too once a decoder has made metres of them.
+    pub(super) fn is_at_end_of_type(&self, kind: Kind, text: &str) -> bool {
+        let Some(value) = number(text).filter(|it| it.is_sign_negative() || kind.name().is_some()) else {
+            return false;
+        };
+        let looks_down = self.scale.is_some_and(|scale| scale.0.is_sign_negative());
+        let value = value.abs().normalize();
+        let is_end = |digits: i128| {
+            [16, 24, 32].into_iter().any(|bits| {
+                let (unsigned, signed) = (1 << bits, 1 << (bits - 1));
+                (unsigned - 2 * CODES_AT_END..unsigned).contains(&digits)
+                    || (signed - CODES_AT_END..=signed).contains(&digits)
+            })
+        };
+        (value.scale() == 0 || looks_down) && is_end(value.mantissa())
     }
 
     /// Whether a value is signed with the very digits that it came with.

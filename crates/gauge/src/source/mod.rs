@@ -142,7 +142,10 @@ impl Source {
     }
 
     /// Delivers until the input ends or the outlet is stopped.
-    pub(crate) async fn run(self, start: Start, outlet: Outlet) {
+    pub(crate) async fn run(self, mut start: Start, outlet: Outlet) {
+        if let Self::Modbus(poll) = &self {
+            start.declaration = poll.declare(start.declaration);
+        }
         let repeats = match &self {
             Self::Mqtt(_) => start.declaration.check_identity(),
             Self::Modbus(poll) => poll.check_rain(&start.declaration),

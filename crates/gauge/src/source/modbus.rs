@@ -84,6 +84,15 @@ impl Poll {
         if has_amounts { Err(why.into()) } else { Ok(()) }
     }
 
+    /// Tells the declaration all that chooses each value's instrument.
+    pub(super) fn declare(&self, declaration: Declaration) -> Declaration {
+        let (Device(host, port), unit) = (&self.device, self.unit);
+        declaration.with_poll(self.registers.iter().map(|it| {
+            let register = (u8::from(it.is_input), it.address, it.form as u8, u8::from(it.is_swapped));
+            (it.kind, format!("{} {port} {unit} {register:?}", host.to_lowercase()))
+        }))
+    }
+
     /// Begins to poll, until the outlet is stopped, and gives the pipe that the rows come out of.
     pub(super) fn start(self, outlet: Outlet) -> io::Result<File> {
         let (reader, writer) = io::pipe()?;

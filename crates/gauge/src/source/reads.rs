@@ -14,6 +14,8 @@ use crate::{digest, now_ms};
 pub(super) struct Reads {
     declaration: Declaration,
     fingerprint: u64,
+    /// The same as earlier releases had it, which is without the sensor that is polled.
+    old_fingerprint: u64,
     /// As it will be once all messages so far are stored.
     pub(super) saved: Saved,
     /// The input of the last read, with the beginning of its next record.
@@ -29,10 +31,14 @@ pub(super) struct Reads {
 
 impl Reads {
     pub(super) fn new(declaration: Declaration, saved: Saved) -> Self {
-        let fingerprint = digest(&[&Decoder::new(declaration.clone(), &[]).state()]);
+        // A total that an earlier gauge has polled elsewhere is no base for this one's steps.
+        let polled = declaration.polled.filter(|_| declaration.has_counter()).map(u32::to_le_bytes);
+        let state = Decoder::new(declaration.clone(), &[]).state();
+        let fingerprint = digest(&[&[&state, polled.as_slice().as_flattened()].concat()]);
         Self {
             declaration,
             fingerprint,
+            old_fingerprint: digest(&[&state]),
             saved,
             current: None,
             has_hole: false,
@@ -119,7 +125,8 @@ impl Reads {
         }
         let has_ended = bytes.is_empty() && !is_damaged;
         begun.extend(bytes);
-        if is_damaged || (self.is_overtaken || about.declaration != self.fingerprint) && !has_ended {
+        let is_declared = [self.fingerprint, self.old_fingerprint].contains(&about.declaration);
+        if is_damaged || (self.is_overtaken || !is_declared) && !has_ended {
             let why = if is_damaged { BadInput::Damaged } else { BadInput::Orphaned };
             rows.skip("a read", why, &std::mem::take(&mut begun), about.arrival.time_ms);
             lines.line.doubt = Doubt::Headless;

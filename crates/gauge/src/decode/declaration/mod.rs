@@ -59,6 +59,8 @@ pub struct Terms {
     pub(super) address: Option<char>,
     pub(super) measurement: u8,
     roster_period_ms: Option<u64>,
+    /// A hash of what chooses the counters of a sensor that the gauge polls. Its rows have the gauge's own time.
+    pub(crate) polled: Option<u32>,
     /// Whether the owner vouches that an input ends with a whole row, though that has no newline.
     pub(super) whole: bool,
     missing: Texts,
@@ -161,6 +163,14 @@ impl Declaration {
     /// Adds the period that the roster states for the gauge's rain. It holds unless `rain.period` is declared.
     pub(crate) fn with_roster_period(mut self, period: Option<Duration>) -> Self {
         Arc::make_mut(&mut self.0).roster_period_ms = period.map(|period| period.as_millis() as u64);
+        self
+    }
+
+    /// For the rows of a sensor that the gauge polls. `places` tell where each kind is read.
+    pub(crate) fn with_poll(mut self, places: impl Iterator<Item = (Kind, String)>) -> Self {
+        let counters = BTreeMap::from_iter(places.filter(|(kind, _)| self.rule(*kind).counter));
+        let places = Vec::from_iter(counters.values().map(String::as_bytes));
+        Arc::make_mut(&mut self.0).polled = Some(digest(&places) as u32);
         self
     }
 

@@ -26,6 +26,8 @@ pub(super) fn read(pass: &mut Pass<'_>, line: &str, cells: &[Cow<'_, str>]) -> b
     if cells.first().is_some_and(|first| first == "TOA5") {
         let name = cells.get(1).map_or("", |name| &name[..name.floor_char_boundary(STATION_BYTES_MAX)]);
         (pass.state.table.stage, pass.state.added.toa5_station) = (Stage::Head, name.into());
+        pass.state.added.toa5_serial =
+            cells.get(3).filter(|it| !it.is_empty()).map_or(0, |it| name::hash(it.bytes()));
         return true;
     }
     if pass.state.table.has_number(pass.declaration, cells) {

@@ -104,7 +104,8 @@ fn a_wildcard_does_not_merge_two_stations() {
     assert_eq!(listen("columns = 'rain'\nrain.counter = true", &totals).values(), "rain=1");
     let keys = "format = 'json'\ntime.format = 'arrival'\nlevel.from = 'h'\nseries = 'id'";
     let relayed = [("+/up", "north/up", r#"{"id":1,"h":1}"#), ("+/up", "south/up", r#"{"id":1,"h":2}"#)];
-    listen(keys, &relayed).is(&["level=1", "level=2"], &[]);
+    listen(keys, &relayed).is(&["level=1"], &["`south/up` may be another station's"]);
+    listen(&format!("{keys}\nstation = ['north/up', 'south/up']"), &relayed).is(&["level=1", "level=2"], &[]);
 }
 
 #[test]
@@ -125,8 +126,8 @@ fn daily(rows: &str) -> String {
 
 #[test]
 fn a_total_that_is_sent_again_after_its_fall_is_no_rain() {
-    assert_eq!(daily("340=10 350=30 360=0 361=30 370=0 380=1"), "20 0 gap 0 1");
-    assert_eq!(daily("340=0 350=1 360=0 370=1 380=2"), "1 0 gap 2");
+    assert_eq!(daily("340=10 350=30 360=0 361=30 370=0 380=1"), "20 gap 0 gap 0 1");
+    assert_eq!(daily("340=0 350=1 360=0 370=1 380=2"), "1 gap 0 gap 2");
     assert_eq!(dated("rain = { counter = true, wraps_at = 128 }", "0=120 10=2 11=120 20=3").0, "10 gap 1");
 }
 

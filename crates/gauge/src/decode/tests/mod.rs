@@ -3,6 +3,7 @@ mod counters;
 mod declarations;
 mod documents;
 mod formats;
+mod instruments;
 mod look_alikes;
 mod own_forms;
 mod periods;

@@ -78,9 +78,9 @@ fn one_station_may_have_an_instrument_for_each_kind_and_fields_that_come_and_go(
     json("flow.from = 'f'", lines).is(&["level=1", "flow=2", "level=3", "level=4"], &[]);
     // Its logger is replaced.
     let lines = "{@,\"h\":1,\"site\":\"a\",\"device_id\":1}\n{@,\"h\":2,\"site\":\"a\",\"device_id\":2}";
-    for keys in ["station = 'a'", "series = 'site'"] {
-        json(keys, lines).is(&["level=1", "level=2"], &[]);
-    }
+    json("station = 'a'", lines).is(&["level=1", "level=2"], &[]);
+    json("series = 'site'", lines).is(&["level=1", "level=2?"], &[]);
+    json("series = 'site'\nstation = 'a'", lines).is(&["level=1", "level=2"], &[]);
 }
 
 /// To refuse it would lose every row of a table that numbers its rows.
@@ -254,10 +254,26 @@ fn a_second_station_that_a_field_of_any_name_shows_is_in_doubt() {
 
 /// To refuse it would hide the flood at which a logger first writes `alarm`.
 #[test]
-fn a_field_that_changes_as_time_goes_on_is_a_state() {
+fn a_word_that_changes_as_time_goes_on_is_signed_in_doubt() {
+    assert_eq!(with_field("", &["0=Weir 1=Ford 2=Weir", "3=Ford 4=Lock2"]), ["1 2? 3 4? 5?"; 2]);
+    assert_eq!(with_field("", &["2=calm 1=calm 0=alarm"]), ["1 2 3?"; 2]);
+    assert_eq!(with_field("remarks = 'Ort'", &["0=calm 1=alarm", "2=calm"]), ["1 2 3"; 2]);
+    let rain = "time.from = 't'\nrain.from = 'r'";
+    assert_eq!(read(rain, "t,r,Ort\n1799990000,1,calm\n1799990900,30,alarm\n").values(), "rain=1 rain=30?");
+}
+
+#[test]
+#[should_panic(expected = "the second station passes for the first")]
+fn known_issue_two_stations_with_short_or_numeric_names_that_take_turns_are_told_apart() {
+    for rows in ["0=A 1=B 2=A", "0=4711 1=4712 2=4711"] {
+        assert_ne!(with_field("", &[rows]), ["1 2 3"; 2], "the second station passes for the first");
+    }
+}
+
+#[test]
+fn any_other_field_that_changes_as_time_goes_on_is_a_state() {
     for inputs in [
-        &["0=calm 1=alarm", "2=calm"][..],
-        &["2=calm 1=calm 0=alarm"],
+        &["0=DhoPIw4 1=Dh2PIx4 2=DhoPIw"][..],
         &["0=812", "1=813", "2=814"],
         &["0=12.6 1=12.6", "2=12.5"],
         &["0=P 1=P", "2=A"],
@@ -268,9 +284,9 @@ fn a_field_that_changes_as_time_goes_on_is_a_state() {
 }
 
 #[test]
-fn a_state_that_first_changes_at_the_top_of_a_download_is_trusted_from_the_next_one_on() {
+fn a_state_that_first_changes_at_the_top_of_a_download_stays_in_doubt() {
     let inputs = ["1=calm 0=calm", "3=alarm 2=alarm 1=calm", "4=alarm 3=alarm 2=alarm"];
-    assert_eq!(with_field("", &inputs), ["1 2 3? 4? 5 6 7 8"; 2]);
+    assert_eq!(with_field("", &inputs), ["1 2 3? 4? 5 6? 7? 8?"; 2]);
 }
 
 #[test]

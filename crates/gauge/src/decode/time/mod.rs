@@ -18,10 +18,10 @@ use super::texts::Texts;
 const DAY_MS: i64 = 86_400_000;
 /// 1990. Clocks that were never set begin in 1970 or 1980.
 const EARLIEST_MS: i64 = 7_305 * DAY_MS;
-/// How far a row may be ahead of the gauge's clock, which stands still while some boards are off.
+/// How far a row may be ahead of the last row, or of the gauge's clock, which stands still while some boards are off.
 const AHEAD_MS_MAX: i64 = 366 * DAY_MS;
-/// A gauge whose own clock is before 2020 does not know the date, and takes rows up to 2050.
-const CLOCK_SET_MS: i64 = 18_262 * DAY_MS;
+/// A gauge whose own clock is before 2026 does not know the date, and takes rows up to 2050.
+const CLOCK_SET_MS: i64 = 20_454 * DAY_MS;
 const LATEST_WITHOUT_CLOCK_MS: i64 = 29_220 * DAY_MS;
 
 #[derive(Debug, Clone, Default, Deserialize)]
@@ -167,7 +167,7 @@ impl TimeRule {
         &self,
         (text, zone, header): (&str, Option<&str>, Option<Offset>),
         now_ms: u64,
-    ) -> Result<u64, String> {
+    ) -> Result<i64, String> {
         let (local, own_zone) = self.parse(text).ok_or_else(|| match &self.format {
             TimeFormat::Patterns(all) if by_patterns(all, text).len() > 1 => {
                 format!("{} is more than one time by the patterns of `time.format`", quoted(text))
@@ -213,7 +213,7 @@ impl TimeRule {
         if let Some(offset) = header.filter(|offset| instant_ms(local, *offset) != time_ms) {
             return Err(format!("the header has its times in UTC{offset}: declare that as `time.zone`"));
         }
-        self.check_range(time_ms, text, now_ms)
+        Ok(time_ms)
     }
 
     pub(super) fn can_read(&self, text: &str) -> bool {
@@ -238,18 +238,25 @@ impl TimeRule {
         exponent.parse::<f64>().is_ok_and(|it| 10f64.powf(it - decimals as f64) * unit_ms.min(1e3) > 1.5e3)
     }
 
-    pub(super) fn check_range(&self, time_ms: i64, text: &str, now_ms: u64) -> Result<u64, String> {
+    /// `last_ms` is the date of the last row that was in range.
+    pub(super) fn check_range(
+        &self,
+        time_ms: i64,
+        text: &str,
+        now_ms: u64,
+        last_ms: u64,
+    ) -> Result<u64, String> {
         let range = match self.range {
             Some([first, last]) => first.0..last.0 + DAY_MS,
             None if (now_ms as i64) < CLOCK_SET_MS => EARLIEST_MS..LATEST_WITHOUT_CLOCK_MS,
-            None => EARLIEST_MS..(now_ms as i64).saturating_add(AHEAD_MS_MAX),
+            None => EARLIEST_MS..(now_ms.max(last_ms) as i64).saturating_add(AHEAD_MS_MAX),
         };
         if range.contains(&time_ms) {
             return Ok(time_ms as u64);
         }
         let read = Timestamp::from_millisecond(time_ms).map_or("no date".into(), |time| format!("{time:.0}"));
         Err(format!(
-            "{} is not a time in range, as it reads as {read}: declare `time.format` or `time.range`",
+            "{} is not a time in range, as it reads as {read}: declare `time.format` or `time.range`, or set this machine's clock",
             quoted(text)
         ))
     }

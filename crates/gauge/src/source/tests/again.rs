@@ -49,16 +49,16 @@ fn totals(parts: &[&str]) -> (String, usize) {
 #[test]
 fn totals_from_a_clock_that_went_back_to_before_a_reset_are_named() {
     let first = "0=5 10=9 20=40 30=0 500=0 560=0";
-    assert_eq!(totals(&[first, "1=5", "11=20"]), ("4 31 0 0 0 gap".into(), 2));
+    assert_eq!(totals(&[first, "1=5", "11=20"]), ("4 31 gap 0 0 0 gap".into(), 2));
     // It keeps to the same minutes, so only its rain shows it.
-    assert_eq!(totals(&[first, "10=0", "20=3"]), ("4 31 0 0 0 gap".into(), 1));
+    assert_eq!(totals(&[first, "10=0", "20=3"]), ("4 31 gap 0 0 0 gap".into(), 1));
 }
 
 #[test]
 fn totals_that_are_read_again_are_not_named_wherever_the_input_rests() {
     let first = "0=5 10=9 20=40 30=0 500=0 560=1";
     let again = Vec::from_iter([first].into_iter().chain(first.split(' ')).chain(["570=3"]));
-    assert_eq!(totals(&again), ("4 31 0 0 1 2".into(), 0));
+    assert_eq!(totals(&again), ("4 31 gap 0 0 1 2".into(), 0));
     assert_eq!(totals(&[first, "10=9", "30=0", "500=0"]).1, 0);
     // The second download has a row that the first had lost.
     assert_eq!(totals(&["0=5 20=40 30=41 40=42", "0=5 10=9 20=40 30=41 40=42"]), ("35 1 1".into(), 0));

@@ -60,6 +60,12 @@ fn a_counter_leaves_a_gap_only_where_no_later_total_holds_the_rain() {
 }
 
 #[test]
+#[should_panic(expected = "a tip is lost unseen")]
+fn known_issue_two_equal_tips_of_one_time_both_count_or_leave_a_gap() {
+    assert_ne!(stored("", &["time,rain @1,0.2 @1,0.2"]), "0.2", "a tip is lost unseen");
+}
+
+#[test]
 fn a_loss_in_downloads_that_have_their_newest_row_first_leaves_one_gap() {
     let files = ["@2,2 @1,1", "@4,4 @3,NAN @2,2", "@4,4 @3,NAN @2,2", "@5,5 @4,4 @3,NAN @2,2"];
     assert_eq!(stored("columns = 'time,rain'", &files), "2 1 gap 4 5");

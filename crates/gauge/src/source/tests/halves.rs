@@ -63,6 +63,14 @@ fn a_bare_number_that_comes_alone_is_signed_and_no_half_of_a_value_behind_a_name
     }
 }
 
+#[test]
+#[should_panic(expected = "half a row is signed")]
+fn known_issue_the_end_of_a_bare_number_that_comes_alone_is_not_signed() {
+    let mut rig = Rig::new();
+    rig.pipe(&"1.250\n"[2..]);
+    assert_ne!(rig.heights(), "250", "half a row is signed");
+}
+
 #[tokio::test]
 async fn the_row_of_a_named_pipes_dead_writer_is_not_joined_to_the_next_writers() {
     let rig = Rig::new();
