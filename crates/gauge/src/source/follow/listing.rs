@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
 
-use super::names::{is_between, is_rotation};
+use super::names::{differ_in_date, has_calendar, is_between, is_of_other_date, is_rotation};
 use crate::source::about;
 
 #[derive(Clone)]
@@ -95,12 +95,30 @@ fn passed(from: &Path, to: &Path) -> io::Result<Vec<PathBuf>> {
         return Ok(Vec::new());
     };
     let (old, new) = (old.to_string_lossy(), new.to_string_lossy());
-    let path_of = |entry: fs::DirEntry| {
-        let (mut path, name) = (entry.path(), entry.file_name().into_string().ok()?);
-        path.extend(to.iter().skip(shared + 1).map(|part| part.to_string_lossy().replace(&*new, &name)));
-        is_between(&old, &name, &new).then_some(path)
-    };
-    Ok(beside(&PathBuf::from_iter(to.iter().take(shared + 1)))?.into_iter().filter_map(path_of).collect())
+    let mut paths = vec![PathBuf::from_iter(to.iter().take(shared))];
+    for (depth, part) in to.iter().enumerate().skip(shared) {
+        let (part, until) =
+            (part.to_string_lossy(), |path: &Path| PathBuf::from_iter(path.iter().take(depth + 1)));
+        // A folder above the year's is no month.
+        let is_dated = has_calendar(&PathBuf::from_iter(to.iter().take(depth + 2)));
+        let is_like = |name: &str| {
+            is_of_other_date(name, &part, is_dated)
+                || depth == shared && (name == old || is_between(&old, name, &new))
+        };
+        // A link that has gone to another logger has passed none of those between.
+        if depth == shared && !is_of_other_date(&old, &new, is_dated) && !differ_in_date(&old, &new) {
+            return Ok(Vec::new());
+        }
+        let mut below = Vec::new();
+        for folder in paths {
+            let like = beside(&folder.join(&*part))?
+                .into_iter()
+                .filter(|it| is_like(&it.file_name().to_string_lossy()));
+            below.extend(like.map(|it| it.path()).filter(|path| (until(from)..=until(to)).contains(path)));
+        }
+        paths = below;
+    }
+    Ok(paths)
 }
 
 /// All in its folder. A user may be allowed to read a file, and not to list its folder.

@@ -26,14 +26,50 @@ pub(super) fn is_rotation(path: &Path, other: &Path) -> bool {
 
 /// Whether the names differ only in their dates, and that of `name` lies between the others.
 pub(super) fn is_between(old: &str, name: &str, new: &str) -> bool {
-    let shape = |name: &str| name.replace(|it: char| it.is_ascii_digit(), "0");
+    differ_in_date(old, new) && old < name && name < new && shape(name) == shape(old)
+}
+
+/// Whether a date has begun where two names first differ.
+pub(super) fn differ_in_date(old: &str, new: &str) -> bool {
     // What all names begin with may hold a logger's number.
     let shared =
         old.char_indices().zip(new.chars()).find(|((_, old), new)| old != new).map_or(0, |it| it.0.0);
     let is_date =
         |at: usize| !old[..at].ends_with(|it: char| it.is_ascii_digit()) && begins_with_date(&old[at..]);
-    let has_date = old.match_indices("20").any(|(at, _)| at <= shared && is_date(at));
-    has_date && old < name && name < new && shape(name) == shape(old)
+    old.match_indices("20").any(|(at, _)| at <= shared && is_date(at))
+}
+
+/// Whether a file or folder may stand for `own` on another date. In a path that `has_calendar`, a bare year, month or day may.
+pub(super) fn is_of_other_date(name: &str, own: &str, has_calendar: bool) -> bool {
+    let is_month = |at: usize| {
+        let month = own.get(at + 4..).unwrap_or_default().trim_start_matches(['-', '_', '.']).get(..2);
+        own.get(at..at + 4).is_some_and(is_year)
+            && month.and_then(|it| it.parse().ok()).is_some_and(|it: u8| (1..=12).contains(&it))
+    };
+    // What stands before the date may hold a logger's number.
+    let date =
+        own.rmatch_indices("20").find(|&(at, _)| is_month(at) && !own[..at].ends_with(char::is_numeric));
+    let is_bare = has_calendar && (is_year(own) || is_two_digits(own));
+    name == own
+        || shape(name) == shape(own) && (is_bare || date.is_some_and(|(at, _)| name.starts_with(&own[..at])))
+}
+
+/// Whether a year's folder has a month's, or a name with that year. A folder such as `2001` alone may be a logger's.
+pub(super) fn has_calendar(path: &Path) -> bool {
+    let parts = Vec::from_iter(path.iter().map(|it| it.to_string_lossy()));
+    parts.windows(2).any(|it| is_year(&it[0]) && (is_two_digits(&it[1]) || it[1].contains(&*it[0])))
+}
+
+fn is_two_digits(name: &str) -> bool {
+    shape(name).split('.').next() == Some("00")
+}
+
+fn is_year(name: &str) -> bool {
+    name.starts_with("20") && shape(name) == "0000"
+}
+
+fn shape(name: &str) -> String {
+    name.replace(|it: char| it.is_ascii_digit(), "0")
 }
 
 /// Whether the first number in a name begins a month or a day.

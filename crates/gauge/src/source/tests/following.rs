@@ -89,6 +89,36 @@ fn a_file_that_a_link_has_passed_is_read_though_the_newest_is_still_empty() {
 }
 
 #[test]
+fn a_link_that_has_gone_through_folders_of_months_and_years_loses_no_day_and_takes_no_other_loggers() {
+    for form in [
+        "Y-M/wN-Y-M-D.csv",
+        "Y/M/wN_YMD.csv",
+        "wN/Y/M/D.csv",
+        "Y/M/D/wN.csv",
+        "Y/wN-Y-M-D.csv",
+        "Y-M-D/wN.csv",
+    ] {
+        let mut rig = Rig::new();
+        let days = ["2026 11 29", "2026 11 30", "2026 12 01", "2026 12 31", "2027 01 01", "2027 01 02"];
+        for (value, day) in (1..).zip(days) {
+            let [year, month, day] = Vec::from_iter(day.split(' '))[..] else { unreachable!() };
+            let name =
+                |logger| form.replace('Y', year).replace('M', month).replace('D', day).replace('N', logger);
+            for (name, value) in [(name("6"), 60 + value), (name("8"), 80 + value), (name("7"), value)] {
+                fs::create_dir_all(rig.path(&name).parent().unwrap()).unwrap();
+                rig.write(&name, &dated([value]));
+            }
+            symlink(name("7"), rig.path("new")).unwrap();
+            fs::rename(rig.path("new"), rig.path("rows")).unwrap();
+            if value == 1 || value == 6 {
+                rig.catch_up(&mut rig.follower("rows"));
+            }
+        }
+        assert_eq!(rig.heights(), "1 2 3 4 5 6", "{form}");
+    }
+}
+
+#[test]
 fn a_file_keeps_its_place_under_another_spelling_of_its_path() {
     let mut rig = Rig::new();
     symlink(".", rig.path("link")).unwrap();
