@@ -50,8 +50,16 @@ A counter's own faults, such as a total that goes back, keep their own accountin
 - A gap takes a number, and each row in doubt takes two. One broken line early in a long file doubles that file's entries.
 - A sum is `unknown` for its window after any refusal, also of another kind, and also for a counter that is never reset. A line that cannot be read may be the first of a logger whose totals never will be.
 - A logger with a recurring bad line is `unknown` until it is declared. So is one whose downloads keep over 32 bad records, or that keeps one without a time in a pipe.
-- Forty existing tests had to be told of their new gaps.
+- Over forty existing tests had to be told of their new gaps.
 
 ## Did the gauge grow?
 
-SIZES
+Yes. Outside its folders of tests, `crates/gauge/src` had 20,384 lines at 48088cfe.
+
+| Change | Lines |
+|---|--:|
+| This doubt, with its inline test | +324 |
+| [One fingerprint](one-fingerprint-for-an-instrument.md), failure codes and the gateway's clock | +200 |
+| A link's monthly folders, and the gap for a lost pipe | +77 |
+
+The special cases that went were a few lines each, and did nothing for most refusals. What replaced them has to know when a doubt may end, which they never asked.

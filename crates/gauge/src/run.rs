@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use crate::ahead::Ahead;
 use crate::decode::Declaration;
 use crate::delivery::Delivery;
-use crate::source::{Outlet, Source, Start};
+use crate::source::{Outlet, Source, Start, intake};
 use crate::spool::{Old, Spool, is_full, skipped};
 use crate::{Error, Gauge, Notice, migrate};
 
@@ -85,8 +85,11 @@ impl Gauge {
             migrate::import(&folder, spool, &declaration)?;
             spool.reserve(if can_wait { RESERVE_ROWS.1 } else { RESERVE_ROWS.0 });
             spool.tend();
-            spool.expect_stream(source.stream_id())?;
-            Ok((source, can_wait, Start { declaration, saved: spool.saved(), folder }))
+            let saved = spool.saved();
+            spool.expect_stream(source.stream_id(), || {
+                intake::count_reads(&folder, saved.spool, saved.reads)
+            })?;
+            Ok((source, can_wait, Start { declaration, saved, folder }))
         };
         let (outlet, deliveries, stop_source) = Outlet::new();
         let (source, can_wait, start) = self.with_spool(start).await?;

@@ -305,6 +305,11 @@ pub(crate) fn count_lines(folder: &Path, spool: u64, stored: u64) -> u64 {
     lines_in(&bytes)
 }
 
+/// How many reads there have been, with those in the intake in `folder` that are not stored.
+pub(crate) fn count_reads(folder: &Path, spool: u64, stored: u64) -> u64 {
+    Intake::open(folder, spool, stored).1.last().map_or(stored, |read| read.about.serial + 1)
+}
+
 fn lines_in(bytes: &[u8]) -> u64 {
     let is_end = |byte| matches!(byte, b'\n' | b'\r');
     bytes.windows(2).filter(|pair| !is_end(pair[0]) && is_end(pair[1])).count() as u64

@@ -140,7 +140,7 @@ impl Rain {
     }
 
     /// The time of the last rain, unless a gap has followed it.
-    fn open_ms(&self) -> Option<u64> {
+    pub(super) fn open_ms(&self) -> Option<u64> {
         self.last_ms.filter(|_| self.stage != Stage::AfterGap)
     }
 

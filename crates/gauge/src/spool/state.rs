@@ -108,6 +108,8 @@ pub(super) struct Hot {
     pub(super) doubt: Doubt,
     pub(super) later: Later,
     pub(super) credit: Credit,
+    /// How many reads had come when a stream was lost, until its gap is signed.
+    pub(super) lost_after: Option<u64>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -221,18 +221,26 @@ impl Spool {
         self.has_passed_over |= repeat.is_some();
     }
 
-    /// Takes a delivery that has no rows.
+    /// Takes what a delivery says of its input. A gauge that was killed as it started may have left reads of a new stream.
     fn note_input(&self, next: &mut State, delivery: &Delivery, notices: &mut Vec<Notice>) {
-        match delivery {
+        let hot = &mut next.hot;
+        let is_lost = match delivery {
             &Delivery::Opened { stream, was_emptied } => {
-                let is_lost = self.broken_off != 0 && (self.broken_off != stream || was_emptied);
-                if is_lost && !self.rain.holds_lost && next.lose_unseen() {
-                    notices.push(Notice::RainLost);
-                }
-                next.hot.stream = stream;
+                hot.stream = stream;
+                hot.lost_after.take().is_some()
+                    || self.broken_off != 0 && (self.broken_off != stream || was_emptied)
             }
-            Delivery::Closed => next.hot.stream = 0,
-            _ => {}
+            Delivery::Message(it) => {
+                hot.lost_after.take_if(|reads| it.progress.reads > Some(*reads)).is_some()
+            }
+            Delivery::Closed => {
+                hot.stream = 0;
+                false
+            }
+            _ => false,
+        };
+        if is_lost && !self.rain.holds_lost && next.lose_unseen() {
+            notices.push(Notice::RainLost);
         }
     }
 }

@@ -34,3 +34,22 @@ fn rain_that_waits_over_a_kill_gets_no_date_that_earlier_rain_has() {
     let dates = Vec::from_iter(open(&disk).hand_out(9, false).unwrap().into_iter().filter_map(date));
     assert!(dates.len() == 6 && dates.is_sorted_by(|one, next| one < next), "{dates:?}");
 }
+
+/// The second gauge reads a row of its new pipe into the intake, and is killed before it has stored anything.
+#[test]
+fn the_gap_for_a_lost_pipe_goes_before_the_next_pipes_rows_though_their_gauge_is_killed_at_its_start() {
+    let (disk, opened) = (MemoryDisk::new(), |stream| Delivery::Opened { stream, was_emptied: false });
+    let read = |reads: u64| {
+        let sample = Sample { time_ms: 1_000 * reads, measurements: vec!["rain=1".parse().unwrap()] };
+        let progress = Progress { reads: Some(reads), ..Progress::default() };
+        Delivery::Message(Message { progress, ..message([Row::new(sample, false)]) })
+    };
+    open(&disk).take(&[opened(7), read(1)]).unwrap();
+    open(&disk).expect_stream(8, || 2).unwrap();
+    let mut spool = open(&disk);
+    spool.expect_stream(9, || 3).unwrap();
+    spool.take(&[read(2), read(3), opened(9)]).unwrap();
+    let gaps =
+        Vec::from_iter(spool.hand_out(9, false).unwrap().iter().map(|it| matches!(it, Held::Gap { .. })));
+    assert_eq!(gaps, [false, false, true, false, true]);
+}
