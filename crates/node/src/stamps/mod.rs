@@ -114,7 +114,8 @@ impl Stamps {
 
     /// Gives up the journal if the folder is in doubt, and stamps the start.
     pub(crate) fn begin_life(mut self, store: &mut Store, recovered: &mut Recovered) -> io::Result<Life> {
-        let (doubt, is_rebooted) = (self.found.doubt(), self.found.is_rebooted());
+        let (doubt, is_rebooted) =
+            (self.found.doubt(), self.found.is_rebooted() || self.has_new_runtime_folder());
         let last = self.found.stamp.clone();
         let misses_anchor = matches!(doubt, Some(Doubt::Adrift(_)));
         let adrift = match journal_memory(recovered) {
@@ -129,7 +130,10 @@ impl Stamps {
             // This is durable before the new stamps end the doubt.
             disown_journal(store, recovered)?;
         }
-        let boot = if is_rebooted { last.as_ref().and_then(|it| it.boot) } else { self.host.boot };
+        let boot = match is_rebooted {
+            true => last.as_ref().and_then(|it| it.boot).filter(|_| self.found.is_rebooted()),
+            false => self.host.boot,
+        };
         let mut stamp = Stamp { boot, adrift, ..self.next_life(store)? };
         // A new lineage keeps the same snapshot from finding an anchor if it is put back again.
         if let Some(last) = last.filter(|_| !misses_anchor) {
@@ -153,6 +157,14 @@ impl Stamps {
             );
         }
         Ok(Life { is_rebooted, host: self.host, pair: self.pair, stamp, outer })
+    }
+
+    /// A new container shares its host's boot, but has lost what its last start wrote to the runtime folder. It may have
+    /// been put back with all its volumes, like a machine.
+    fn has_new_runtime_folder(&self) -> bool {
+        let has_started = self.found.stamp.as_ref().is_some_and(|it| it.anchor.is_some());
+        let is_empty = |folder| !self.found.outer.iter().any(|it| it.path.starts_with(folder));
+        has_started && self.host.runtime.as_ref().is_some_and(is_empty)
     }
 
     /// Notes a new life in the journal, before any stamp names it. Its stamp is that of a folder with no past.
