@@ -78,8 +78,7 @@ impl Udp {
         let own = self.socket.local_addr()?;
         if UdpSocket::bind((own.ip(), 0)).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
         {
-            let any: IpAddr =
-                if own.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+            let any = any_like(own);
             // The first frees the port, and serves in its place if another program then takes that.
             self.socket = open((any, 0).into())?;
             self.socket = open((any, own.port()).into())?;
@@ -161,6 +160,11 @@ impl Transport for Udp {
     fn socket(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
+}
+
+/// What stands for all of a machine's addresses of the same family.
+pub(crate) fn any_like(address: SocketAddr) -> IpAddr {
+    if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
 }
 
 #[cfg(test)]

@@ -98,3 +98,17 @@ fn a_misspelt_key_of_a_node_is_not_ignored() {
     site.write("bad.toml", &site.read("roster.toml").replacen("\nkm = ", "\nkn = ", 1));
     assert_refused(&site, "roster check bad.toml", "unknown field `kn`");
 }
+
+#[test]
+fn a_node_starts_on_a_machine_that_has_lost_the_rosters_address() {
+    let mut site = Site::laid_out();
+    // No peer runs, so nothing is sent there.
+    let (own, lost) = (site.address(0), format!("192.0.2.1:{}", site.address(0).port()));
+    site.write("roster.toml", &site.read("roster.toml").replace(&format!("\"{own}\""), &format!("'{lost}'")));
+    site.start_node(0);
+    site.node(0).wait_until_said("listens at all its addresses");
+    site.node(0).wait_until_said("has started");
+    site.node(0).stop();
+    site.write("node-0/node.toml", &format!("udp = '{lost}'\n{}", site.read("node-0/node.toml")));
+    assert_refused(&site, "node --config node-0/node.toml", "cannot listen");
+}
