@@ -177,6 +177,10 @@ impl Archive {
                 last = self.segment_at(indices.end - 1).await?;
                 tree = last.header.before.clone();
             }
+            // Where a whole segment is missing, this may be the only one with its entries.
+            if last.header.indices() == indices || last.header.indices().start > indices.start {
+                continue;
+            }
             let [from, to] = [tree.size(), indices.end].map(|it| (it - last.header.before.size()) as usize);
             tree.extend(&Vec::from_iter(last.entries[from..to].iter().map(Entry::leaf)));
             let name = self.name(&indices);

@@ -130,3 +130,23 @@ async fn a_segment_that_is_written_anew_or_covered_is_kept_unless_it_has_the_sam
     assert_eq!(segments(&folders[1].path().join("replaced")), [rotten, stray].into());
     assert_eq!(segments(&folders[1].path().join("recent")).len(), 1);
 }
+
+#[tokio::test]
+async fn a_recent_segment_that_was_left_behind_stays_while_its_whole_one_is_missing() {
+    let (mut log, folder) =
+        (MadeUpLog::new(Valley::new([1; 32], 4, 8).unwrap(), 1_800_000_000), TempDir::new().unwrap());
+    let place = Place::Folder(folder.path().into());
+    log.grow_to(300, 0..4);
+    copy_all(&place, &log).await;
+    let path = fs::read_dir(folder.path().join("recent")).unwrap().next().unwrap().unwrap().path();
+    let left = fs::read(&path).unwrap();
+    log.grow_to(1600, 0..4);
+    copy_all(&place, &log).await;
+    fs::write(&path, left)
+        .and_then(|()| fs::remove_file(folder.path().join("segments/000000/000000000.seg")))
+        .unwrap();
+    log.grow_to(1700, 0..4);
+    copy_all(&place, &log).await;
+    assert!(path.exists());
+    assert_eq!(segments(&folder.path().join("recent")).len(), 2);
+}

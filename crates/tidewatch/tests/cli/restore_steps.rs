@@ -212,6 +212,7 @@ fn a_node_that_has_voted_for_a_later_try_does_not_start_under_an_earlier_one() {
     site.shell("cp roster.toml earlier.toml; rm change.toml");
     site.run(&format!("restore seal --roster earlier.toml{}", outputs(&site, "node")), "");
     site.restore_stopped(&[]);
+    site.fail("restore seal --roster earlier.toml node.0 node-1.txt node-2.txt node-3.txt", "");
     site.shell("cp earlier.toml nodes.toml");
     assert!(site.fail("node -c node-2/node.toml", "").contains("has voted for a restore that"));
     site.shell("cp roster.toml nodes.toml");

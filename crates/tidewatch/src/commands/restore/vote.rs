@@ -74,7 +74,7 @@ impl SealArgs {
                 .map_err(|_| anyhow!("{name} is not what this release's `tidewatch restore node` prints"))?;
             votes.push((name.to_string(), vote));
         }
-        let is_sealed = votes.iter().any(|(_, vote)| roster.transitions().any(|it| it.text == vote.text));
+        let is_sealed = votes.iter().all(|(_, vote)| roster.transitions().any(|it| it.text == vote.text));
         let next = if is_sealed {
             roster
         } else {
