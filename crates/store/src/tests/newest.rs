@@ -162,6 +162,8 @@ struct Row {
     slot: u64,
     is_timed: bool,
     is_ahead: bool,
+    /// Its date, if a later mark may yet bear that out.
+    undated: Option<u64>,
     value: Option<i32>,
 }
 
@@ -187,6 +189,7 @@ fn by_definition(rounds: &[Round]) -> Numbers {
                     slot,
                     is_timed,
                     is_ahead,
+                    undated: (is_ahead && dated.is_none()).then_some(reading.time_ms),
                     value,
                 });
             }
@@ -200,7 +203,9 @@ fn by_definition(rounds: &[Round]) -> Numbers {
             || rows.windows(2).filter(|pair| is_recent(&pair[1])).map(|pair| &pair[0]).chain([last]);
         let best = standing().max().unwrap();
         let believed = standing().filter(|it| !it.is_ahead && it.number >= best.number).max();
-        believed.filter(|it| it.value.is_none() || it.value >= best.value).unwrap_or(best).number
+        let believed = believed.filter(|it| it.value.is_none() || it.value >= best.value).unwrap_or(best);
+        let undated = rows.iter().filter(|it| it.undated.is_some()).max_by_key(|it| it.undated);
+        undated.filter(|it| believed.value.is_some() && it.value > believed.value).unwrap_or(believed).number
     };
     all.into_iter().map(|(series, rows)| (series, newest(rows))).collect()
 }
@@ -456,4 +461,15 @@ fn a_time_is_proved_among_dropped_rounds_that_are_longer_than_all_the_loans() {
         proof => Some(proof),
     });
     assert_eq!(proof, Some(node.store.reader().time_proof(0)));
+}
+
+#[test]
+fn a_higher_level_is_shown_at_once_under_a_log_time_from_before_an_outage() {
+    let (mut node, time) = (Node::new(), LogTime::from_bits(NOW_S));
+    for (round, (after_s, level)) in (1..).zip([(0, "level=1"), (20, "level=1"), (140, "level=4.5")]) {
+        let (time_ms, measurements) = (1_000 * (NOW_S + after_s), vec![level.parse().unwrap()]);
+        let reading = Payload::Reading(Reading { sensor: SensorId(0), number: round, time_ms, measurements });
+        node.log(&(vec![reading], Mark { round, dated: 1, time, ..Mark::default() }), false);
+    }
+    assert_eq!(node.first_look().1, [["level=4.5"]]);
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewatch_proof::{Entry, Gap, Kind, Measurement};
+use tidewatch_proof::{Entry, Gap, Kind, Measurement, Round};
 
 use super::timing::Timing;
 use super::track::{Moment, Row, Standing, Track};
@@ -137,8 +137,12 @@ impl Gauge {
         self.kinds.iter_mut().for_each(|(_, track)| track.bound_unread(until));
     }
 
-    /// Has the search read again whatever rests on doubting a date up to this one.
-    pub(super) fn reconsider(&mut self, date_ms: u64, size: u64) {
+    /// Has the search read again whatever rests on doubting a date up to this one, now that these rounds are dated.
+    pub(super) fn reconsider(&mut self, dated: Round, date_ms: u64, size: u64) {
+        self.readings
+            .iter_mut()
+            .chain(self.kinds.iter_mut().map(|(_, track)| track))
+            .for_each(|it| it.date(dated));
         let kinds = self.kinds.extract_if(.., |(_, track)| track.doubts(date_ms)).count();
         if kinds > 0 || self.readings.as_ref().is_some_and(|track| track.doubts(date_ms)) {
             *self = Self { kinds: std::mem::take(&mut self.kinds), ..Self::unread(self.last_number, size) };

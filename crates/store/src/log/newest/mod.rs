@@ -10,6 +10,8 @@
 //! - The newest is the one that was measured last among those that have not lapsed. Of equals it is the last logged.
 //! - If that one's date is wrong, later readings with possible dates may be backfills or only late. The newest of those then
 //!   takes its place, unless its value is lower.
+//! - No date is known to be wrong until a mark dates its round, since the round may have followed an outage. Until then the
+//!   latest such reading is the newest if its value is higher.
 //!
 //! [`Newest`] reads back through each gauge's entries until no earlier one can matter, and from then on follows the log. It
 //! stores nothing, and costs the log's writer nothing.
@@ -110,7 +112,7 @@ impl Newest {
         if before.newest_mark.is_some_and(|(_, mark)| mark.dated != dated) {
             self.undated.retain(|_, round| *round > dated);
             let possible_ms = now.unix_ms().unwrap_or(0) + AHEAD_MS_MAX;
-            self.gauges.iter_mut().for_each(|gauge| gauge.reconsider(possible_ms, self.end.size));
+            self.gauges.iter_mut().for_each(|gauge| gauge.reconsider(dated, possible_ms, self.end.size));
         }
     }
 

@@ -54,7 +54,7 @@ impl Timing {
             stamp: Stamp::new(self.roughly, self.logged != LogTime::NONE, reading.number),
             value: None,
             is_ahead,
-            is_doubted: is_ahead && self.dated.is_none(),
+            undated: (is_ahead && self.dated.is_none()).then_some(self.round),
         }
     }
 

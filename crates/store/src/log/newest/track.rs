@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewatch_proof::{LogTime, Reading};
+use tidewatch_proof::{LogTime, Reading, Round};
 
 /// Rows lapse in batches, so that a series keeps a dozen at most, whatever its dates do.
 const SLOT_S: u64 = 300;
@@ -11,6 +11,7 @@ const SLOTS: u64 = 12;
 /// Where the log has no time, numbers stand in for it: about an hour's, at a reading every two seconds.
 const BLOCK_NUMBERS: u64 = 512;
 const BLOCKS: u64 = 4;
+const UNDATED_MAX: usize = 16;
 
 /// A reading, and the index of its entry.
 pub type Row = (u64, Reading);
@@ -57,9 +58,9 @@ pub(super) struct Standing {
     pub(super) stamp: Stamp,
     /// Its value in this series. For a series of all readings that is the level, if any.
     pub(super) value: Option<f64>,
-    /// Whether its date is not believed, and whether a later mark may yet bear it out.
+    /// Whether its date is not believed, and its round if a later mark may yet bear it out.
     pub(super) is_ahead: bool,
-    pub(super) is_doubted: bool,
+    pub(super) undated: Option<Round>,
 }
 
 #[derive(Debug, Clone)]
@@ -84,6 +85,8 @@ pub(super) struct Track {
     unread_until: Moment,
     /// The earliest date that is doubted.
     doubted_ms: Option<u64>,
+    /// The rows whose dates may yet be borne out: the latest, and those that would take its place as rounds are dated.
+    undated: Vec<(Round, Contender)>,
 }
 
 impl Contender {
@@ -96,11 +99,14 @@ impl Track {
     pub(super) fn new(standing: Standing, row: Arc<Row>, unread_until: Moment) -> Self {
         let end = (standing.number, standing.stamp);
         Self {
+            undated: Vec::from_iter(
+                standing.undated.map(|round| (round, Contender::new(standing, None, row.clone()))),
+            ),
             contenders: vec![Contender::new(standing, None, row)],
             first: end,
             last: end,
             unread_until,
-            doubted_ms: standing.is_doubted.then_some(standing.date_ms),
+            doubted_ms: standing.undated.map(|_| standing.date_ms),
         }
     }
 
@@ -108,6 +114,12 @@ impl Track {
     pub(super) fn take_later(&mut self, standing: Standing, row: Arc<Row>) {
         let Standing { number, rank, stamp, .. } = standing;
         self.note_doubt(standing);
+        if let Some(round) = standing.undated {
+            self.undated.retain(|(_, it)| it.row.1.time_ms > standing.date_ms);
+            if self.undated.len() < UNDATED_MAX && self.undated.last().is_none_or(|(own, _)| *own < round) {
+                self.undated.push((round, Contender::new(standing, None, row.clone())));
+            }
+        }
         self.last = (number, stamp);
         self.contenders
             .retain_mut(|it| !it.followed.get_or_insert(stamp).is_long_before(stamp) && it.rank > rank);
@@ -121,6 +133,12 @@ impl Track {
             return;
         }
         self.note_doubt(standing);
+        if let Some(round) = standing.undated
+            && self.undated.first().is_none_or(|(_, it)| it.row.1.time_ms < standing.date_ms)
+        {
+            self.undated.truncate(UNDATED_MAX - 1);
+            self.undated.insert(0, (round, Contender::new(standing, None, row.clone())));
+        }
         let (_, followed) = std::mem::replace(&mut self.first, (standing.number, standing.stamp));
         if standing.rank > self.contenders[0].rank {
             self.contenders.insert(0, Contender::new(standing, Some(followed), row));
@@ -137,7 +155,16 @@ impl Track {
     pub(super) fn newest(&self) -> &Row {
         let best = &self.contenders[0];
         let is_lower = |it: &Contender| it.value.zip(best.value).is_some_and(|(own, best)| own < best);
-        &self.contenders.iter().find(|it| !it.is_ahead).filter(|it| !is_lower(it)).unwrap_or(best).row
+        let believed =
+            self.contenders.iter().find(|it| !it.is_ahead).filter(|it| !is_lower(it)).unwrap_or(best);
+        let is_higher =
+            |it: &&Contender| it.value.zip(believed.value).is_some_and(|(own, other)| own > other);
+        &self.undated.first().map(|(_, it)| it).filter(is_higher).unwrap_or(believed).row
+    }
+
+    /// Takes word that a mark dates all rounds up to this one.
+    pub(super) fn date(&mut self, dated: Round) {
+        self.undated.retain(|(round, _)| *round > dated);
     }
 
     /// Whether an earlier row may be newer by more than this.
@@ -166,7 +193,7 @@ impl Track {
         self.first.1.is_long_before(self.last.1)
     }
 
-    fn note_doubt(&mut self, Standing { date_ms, is_doubted, .. }: Standing) {
-        self.doubted_ms = self.doubted_ms.into_iter().chain(is_doubted.then_some(date_ms)).min();
+    fn note_doubt(&mut self, Standing { date_ms, undated, .. }: Standing) {
+        self.doubted_ms = self.doubted_ms.into_iter().chain(undated.map(|_| date_ms)).min();
     }
 }
