@@ -405,10 +405,11 @@ impl Replay {
     }
 
     /// Whether a [mismatch](Self::judge) over evidence that begins at this index is one over the log. Evidence need not
-    /// hold the marks that a silence rests on.
+    /// hold the marks that a silence rests on, or a reading at the end of a suspension.
     pub fn is_conclusive(&self, case: &Case<'_>, from: u64) -> bool {
-        let is_reached = self.runs[&case.run(self.from)].found[&case.received.claim.at.place()].is_some();
-        is_reached && from <= self.start(case) && case.rule.take != Take::Silence
+        let run = &self.runs[&case.run(self.from)];
+        let is_reached = run.found[&case.received.claim.at.place()].is_some();
+        is_reached && from <= self.start(case) && !run.watch.needs_marks()
     }
 
     /// Whether it gives any document with that one's identifier, which no later version of the rule can then have.

@@ -16,6 +16,10 @@ pub(crate) enum Doubt {
     Overdue,
     NotLow,
     Back,
+    /// It is low, if no row of its sum is missing.
+    NoPeriod,
+    /// It is low, if no copy was an extra row of its sum.
+    Copies,
 }
 
 impl Doubt {
@@ -32,6 +36,13 @@ impl Doubt {
                 return "is not known to be alive until the log proves the time, which needs the nodes' clocks".into();
             }
             Self::Ahead => return "dates its readings ahead of the log's time".into(),
+            Self::NoPeriod => {
+                return "has no period, so a row may be missing from its sum: state one with `tidewatch roster set-gauge`".into();
+            }
+            Self::Copies => {
+                return "repeats rows of rain, which may be new rain: have its logger send each row once"
+                    .into();
+            }
             Self::Overdue => "has no recent reading",
             Self::Behind => "has no recent reading, since they come late or its clock is behind",
             Self::NotLow => "has too few readings in order to show that it is low",

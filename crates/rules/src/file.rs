@@ -52,6 +52,14 @@ impl Rules {
         Ok(Self { text: text.into(), ..file })
     }
 
+    /// Fails if there is no rule, or one that can never raise an alert. Such rules are not to be proposed or approved.
+    pub fn check_use(&self, roster: &Roster) -> Result<(), RulesError> {
+        let futile =
+            |rule: &Rule| Some(format!("rule `{}` can never alert: {}", rule.name, rule.futility(roster)?));
+        let empty = self.rules.is_empty().then(|| "it has no [[rule]], so no gate could ever alert".into());
+        empty.or_else(|| self.rules.iter().find_map(futile)).map_or(Ok(()), |why| Err(RulesError(why)))
+    }
+
     /// All the gauges that they watch, unless a rule is over the whole valley.
     pub fn named_gauges(&self) -> Option<BTreeSet<SensorId>> {
         let named = self.rules.iter().flat_map(|rule| rule.gauges.keys().copied());

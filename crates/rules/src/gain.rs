@@ -47,7 +47,8 @@ impl Gain {
         let Some(newest) = self.newest.filter(|_| span_ms > 0) else { return 0 };
         let most = self.delays.iter().find(|(until, _)| newest.logged - until < span_ms + LAG_MS);
         let shown = most.zip(newest.delay_ms()).map_or(0, |((_, then), now)| then - now);
-        (shown + LAG_MS).max(0)
+        // A delay that has grown proves no loss, since the earlier may be by a log time from before an outage.
+        shown.max(0) + LAG_MS
     }
 
     /// The same, or 0 if that lag explains all that shows. To wait for less would cost a slow gauge a whole period.

@@ -10,11 +10,7 @@ use crate::order::{Order, Row};
 use crate::rule::Terms;
 use crate::time::{date, millis};
 use crate::window::{Sample, Window};
-use crate::{Record, Rule, SLACK_MS, Vote};
-
-/// A rule remembers this many readings, in equal shares for its gauges, but within [`SHARE`] of each.
-const READINGS: usize = 1 << 18;
-const SHARE: (usize, usize) = (1 << 6, 1 << 13);
+use crate::{Record, Rule, SLACK_MS, Take, Vote};
 
 pub(crate) enum Shown {
     High(Vote),
@@ -31,6 +27,8 @@ pub(crate) struct Gauge {
     is_joined_late: bool,
     /// Whether it has signed a gap since its last new reading.
     has_signed_gap: bool,
+    /// Whether its only reading may follow a gap that is before the start. That bears on no document.
+    may_follow_gap: bool,
     /// The log time of its last record.
     logged: LogTime,
     life: Life,
@@ -84,18 +82,19 @@ impl Gauge {
             return None;
         };
         if self.company.misses(rule.kind, reading) {
-            self.gap();
+            self.lose(logged, reading);
         }
         let measured = rule.measured(reading)?;
         let sample = Sample { value: rule.figure(measured).0, index, at: date(reading.time_ms) };
+        self.may_follow_gap = self.is_joined_late && reading.number > 1;
         if std::mem::take(&mut self.is_joined_late) {
             self.gap();
         }
-        let it = self.order.take(sample, millis(logged), rule.share(READINGS, index).clamp(SHARE.0, SHARE.1));
+        let it = self.order.take(sample, millis(logged), rule.take);
         if !rule.is_valid(measured) {
             // A failure code that is sent again loses no further reading.
             if !it.is_copy || !it.is_late {
-                self.gap();
+                self.lose(logged, reading);
             }
             return None;
         }
@@ -106,11 +105,11 @@ impl Gauge {
         if !it.is_copy && !it.is_late {
             self.hear(terms, &it, logged);
         }
-        let high = self.high.take(terms, &it, self.order.present);
+        let high = self.high.take(terms, &it, self.order.fronts());
         let follows_gap = std::mem::take(&mut self.has_signed_gap);
-        let is_low = self.low.take(terms, &it, high.is_some(), follows_gap, &self.high);
+        let is_low = self.low.take(terms, &it, high.as_ref().map(|it| it.1), follows_gap, &self.high);
         match high {
-            Some(vote) => Some(Shown::High(vote)),
+            Some((vote, _)) => Some(Shown::High(vote)),
             None if is_low => self.window(terms).map(|it| Shown::Low(it.vote())),
             None => self.low.has_fallen().then_some(Shown::Fallen),
         }
@@ -120,6 +119,14 @@ impl Gauge {
     pub(crate) fn suspend(&mut self, logged: LogTime) {
         self.low.hole(millis(logged).unwrap_or(0));
         self.high.follows_gap = true;
+    }
+
+    /// Takes a reading that is invalid or hidden. The hole reaches its date, however old its log time is.
+    pub(crate) fn lose(&mut self, logged: LogTime, reading: &Reading) {
+        self.suspend(logged);
+        if let Some(logged) = millis(logged) {
+            self.low.lose(date(reading.time_ms), logged);
+        }
     }
 
     pub(crate) fn logged_by(&mut self, end: u64, time: LogTime) {
@@ -150,6 +157,11 @@ impl Gauge {
         self.order.present
     }
 
+    /// The same, or a later date that log time has yet to bear out.
+    pub(crate) fn front(&self) -> i64 {
+        self.order.fronts().into_iter().fold(0, i64::max)
+    }
+
     /// Whether it remembers taking this reading.
     pub(crate) fn has_taken(&self, rule: &Rule, reading: &Reading) -> bool {
         let value = rule.measured(reading).map(|it| rule.figure(it).0);
@@ -178,7 +190,14 @@ impl Gauge {
             Life::Unproved { .. } | Life::Misdated => Some(Doubt::Ahead),
             Life::Heard { era, at, .. } if is_fresh(era, at) => {
                 let is_low = self.low.is_low() && self.low.newest().is_some_and(|it| !it.is_late);
-                if is_low { self.back.map(|_| Doubt::Back) } else { Some(Doubt::NotLow) }
+                let has_no_period = terms.on_time_ms().is_none() && terms.rule.take == Take::Sum;
+                let doubts = [
+                    (!is_low || self.may_follow_gap, Doubt::NotLow),
+                    (self.back.is_some(), Doubt::Back),
+                    (has_no_period, Doubt::NoPeriod),
+                    (self.low.rests_on_copies(), Doubt::Copies),
+                ];
+                doubts.into_iter().find_map(|(applies, doubt)| applies.then_some(doubt))
             }
             Life::Heard { era, .. } if is_fresh(era, self.heard.unwrap_or(0)) => Some(Doubt::Behind),
             Life::Heard { .. } | Life::Unheard => Some(Doubt::Overdue),

@@ -7,13 +7,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::order::{Order, Row};
 use crate::rule::Terms;
-use crate::window::{BUCKETS, Sample, Series};
-use crate::{SLACK_MS, Take, Vote, WRONG_MS_MAX};
+use crate::window::{BUCKETS, Past, Sample, Series};
+use crate::{LAG_MS, SLACK_MS, Take, Vote, WRONG_MS_MAX};
 
-/// A rule has room for this many windows by date, in equal shares for its gauges. Each has room for its newest, and at most
-/// for that of a late reading and one on either side of it.
-const WINDOWS: usize = 1 << 12;
-const SHARE_MAX: usize = 4;
+/// The buckets by date: those of the newest window, of a late reading's, and of one on either side of that.
+const ROOM: usize = 4 * (BUCKETS + 3);
 /// A step of ten years is that of a clock which has lost its power, and begun again at 1970 or 2000.
 const RESET_MS_MIN: i64 = 3_652 * 24 * 3_600_000;
 
@@ -22,6 +20,8 @@ pub(crate) struct High {
     pub(crate) as_they_came: Series,
     /// It is `None` for as long as it would be the same, which halves the memory of an orderly gauge.
     by_date: Option<Series>,
+    /// The older buckets by date, while readings come in order.
+    past: Past,
     /// What is added to a date in `as_they_came`.
     shift: i64,
     /// The last reading that counted, how many of its date have, and how many of that date have now come in a row.
@@ -36,6 +36,17 @@ pub(crate) struct High {
     pub(crate) follows_gap: bool,
     /// The first and the last date of any flood.
     floods: Option<(i64, i64)>,
+    leap: Option<Leap>,
+}
+
+/// A step to dates that are ahead of log time. Either the clock has jumped or the valley was down, and the next log time tells.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+struct Leap {
+    /// The times of the reading behind the step.
+    date: i64,
+    logged: i64,
+    /// The flood that there has been if it was the clock.
+    flood: Option<Vote>,
 }
 
 impl High {
@@ -43,6 +54,7 @@ impl High {
     /// does that was set back, or if it is a further tip of a bucket within one timestamp.
     pub(crate) fn admits(&mut self, it: &Row, order: &Order) -> bool {
         let (date, before) = (it.date(), self.last.unwrap_or(*it));
+        self.past.unpack_for(date, self.by_date.as_mut().unwrap_or(&mut self.as_they_came));
         let is_known =
             || self.floods.is_some_and(|it| (it.0..=it.1).contains(&date)) || self.by_date().spans(date);
         let may_be_copy = it.is_copy || it.is_late && Some(date) <= order.forgotten_until && is_known();
@@ -55,26 +67,32 @@ impl High {
         is_new
     }
 
-    /// Takes a new reading. If it shows a flood, returns the figure.
-    pub(crate) fn take(&mut self, terms: Terms<'_>, it: &Row, present: i64) -> Option<Vote> {
+    /// Takes a new reading. If it shows a flood, returns the figure, and the date at which its last high window ends.
+    pub(crate) fn take(&mut self, terms: Terms<'_>, it: &Row, fronts: [i64; 2]) -> Option<(Vote, i64)> {
         let (rule, sample, before) = (terms.rule, it.sample, self.last.replace(*it));
-        let vote = if rule.take == Take::Latest {
-            Some(self.by_date().window(terms, sample)).filter(|it| it.figure() > terms.limits.above)?.vote()
+        let flood = if rule.take == Take::Latest {
+            let window = self.by_date().window(terms, sample);
+            (window.figure() > terms.limits.above).then(|| (window.vote(), sample.at))?
         } else {
+            let withheld = self.settle_leap(it, before.unwrap_or(*it));
             let placed = self.add(terms, it, before.unwrap_or(*it));
-            let windows = rule.share(WINDOWS, sample.index).clamp(1, SHARE_MAX);
             if let Some(by_date) = &mut self.by_date {
-                by_date.keep_near([sample.at, present], (BUCKETS + 3) * windows.max(2));
+                by_date.keep_near(sample.at, fronts, ROOM);
             }
             // A clock that gains can widen the newest window.
             let widest = BUCKETS + 3 + (2 * SLACK_MS / rule.bucket_ms()).min(2 * BUCKETS as i64) as usize;
-            let room = (BUCKETS + 3) * if self.by_date.is_some() { 1 } else { windows };
-            self.as_they_came.keep_last(room.max(widest));
-            self.test(terms, sample, placed)?
+            self.as_they_came.keep_last(if self.by_date.is_some() { widest } else { ROOM });
+            self.past.pack_behind(
+                sample.at,
+                self.by_date.as_mut().unwrap_or(&mut self.as_they_came),
+                widest..ROOM,
+            );
+            let flood = self.test(terms, sample, placed);
+            flood.or(withheld.map(|vote| (vote, sample.at)))?
         };
         let (first, last) = self.floods.unwrap_or((sample.at, sample.at));
         self.floods = Some((first.min(sample.at), last.max(sample.at)));
-        Some(vote)
+        Some(flood)
     }
 
     /// A reading under the date that it has in `as_they_came`.
@@ -84,6 +102,16 @@ impl High {
 
     fn by_date(&self) -> &Series {
         self.by_date.as_ref().unwrap_or(&self.as_they_came)
+    }
+
+    /// If log time has borne a leap out, the readings came as they are dated. If it has belied it, returns any flood.
+    fn settle_leap(&mut self, it: &Row, before: Row) -> Option<Vote> {
+        let leap = self.leap.take_if(|leap| it.logged > leap.logged + LAG_MS)?;
+        if leap.date > it.logged + SLACK_MS {
+            return leap.flood;
+        }
+        (self.as_they_came, self.shift) = (self.by_date().until(before.date()), 0);
+        None
     }
 
     /// Returns its place among the readings as they came, unless it is a correction.
@@ -112,6 +140,13 @@ impl High {
             return None;
         }
         self.shift -= skipped;
+        if skipped > 0
+            && it.is_ahead
+            && before.date() <= it.logged + SLACK_MS
+            && may_follow_outage(terms, it, &before)
+        {
+            self.leap.get_or_insert(Leap { date: sample.at, logged: it.logged, flood: None });
+        }
         // Rows that each come when one is due are the gauge's next, whatever their dates.
         let is_due = terms.is_one_period(it.logged - before.logged);
         if !(std::mem::replace(&mut self.was_due, is_due) && is_due) && self.is_history(terms, it, &before) {
@@ -135,8 +170,16 @@ impl High {
     }
 
     /// Tests each window that the reading is in, but for later ones that were high without it.
-    fn test(&mut self, terms: Terms<'_>, sample: Sample, placed: Option<Sample>) -> Option<Vote> {
-        let came = placed.map(|placed| (sample.at, self.as_they_came.window(terms, placed)));
+    fn test(&mut self, terms: Terms<'_>, sample: Sample, placed: Option<Sample>) -> Option<(Vote, i64)> {
+        let mut came = placed.map(|placed| (sample.at, self.as_they_came.window(terms, placed)));
+        if let Some(leap) = &mut self.leap
+            && let Some((_, window)) = came.take()
+        {
+            leap.flood = leap
+                .flood
+                .take()
+                .or_else(|| (window.least_figure() > terms.limits.above).then(|| window.vote()));
+        }
         let dated = self.by_date.iter().flat_map(|series| {
             // In a backlog that comes newest first, what came earlier under the same date was made later.
             let later = series.ends_from(terms.rule, sample.at + i64::from(!self.went_back));
@@ -145,10 +188,20 @@ impl High {
         let figures = came.into_iter().chain(dated).map(|(end, window)| (window.least_figure(), end, window));
         let high = Vec::from_iter(figures.filter(|(figure, ..)| *figure > terms.limits.above));
         let vote = high.iter().max_by_key(|(figure, ..)| *figure)?.2.vote();
-        for end in Vec::from_iter(high.iter().map(|(_, end, _)| *end)) {
+        let ends = Vec::from_iter(high.iter().map(|(_, end, _)| *end));
+        for &end in &ends {
             self.by_date.as_mut().unwrap_or(&mut self.as_they_came).mark_high(end);
         }
-        Some(vote)
+        Some((vote, ends.into_iter().fold(sample.at, i64::max)))
+    }
+}
+
+/// A valley that was down would not have logged a reading just when it was due. A gauge with no period has no such time,
+/// and its next reading may be far off, so its alert does not wait.
+fn may_follow_outage(terms: Terms<'_>, it: &Row, before: &Row) -> bool {
+    match terms.period_ms {
+        Some(ms) => ms < SLACK_MS || (it.logged - before.logged - ms).abs() > LAG_MS,
+        None => !terms.are_stated(),
     }
 }
 

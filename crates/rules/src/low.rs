@@ -6,12 +6,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::crest::Crest;
 use crate::gain::Gain;
 use crate::high::High;
 use crate::order::{Order, Row};
 use crate::rule::Terms;
 use crate::window::{Sample, Series};
-use crate::{LAG_MS, Millionths, Rule, SLACK_MS, Take, WRONG_MS_MAX};
+use crate::{LAG_MS, Millionths, Rule, Take};
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Low {
@@ -19,10 +20,7 @@ pub(crate) struct Low {
     newest: Option<Row>,
     /// The delay of the last such reading of an earlier log time.
     earlier_delay_ms: Option<i64>,
-    /// The latest date of its flood. Earlier readings may be a backlog.
-    crest: i64,
-    /// The log time of the last reading that was dated over a minute from that.
-    untimely: i64,
+    crest: Crest,
     /// How many steps running have been too long.
     long_steps: u8,
     fall: Spell,
@@ -30,6 +28,9 @@ pub(crate) struct Low {
     fell: Option<i64>,
     proof: Proof,
     overlap: Option<Overlap>,
+    /// Copies of rain by log time, overlaps included, and whether the sum may be too high if they were extra rows after all.
+    copies: Series,
+    rests_on_copies: bool,
     gain: Gain,
 }
 
@@ -83,6 +84,11 @@ impl Low {
         self.fell.is_some()
     }
 
+    /// Whether it is low only if an overlap has hidden no extra rain. That is enough for an all-clear, and opens no gate.
+    pub(crate) fn rests_on_copies(&self) -> bool {
+        self.rests_on_copies
+    }
+
     /// Whether it reports less often than it should.
     pub(crate) fn is_slow(&self) -> bool {
         self.long_steps > 1
@@ -96,6 +102,11 @@ impl Low {
     pub(crate) fn hole(&mut self, until: i64) {
         (self.fall, self.fell) = Default::default();
         self.doubt_until(until);
+    }
+
+    /// Takes word that a reading of this date tells nothing, and so may be high.
+    pub(crate) fn lose(&mut self, date: i64, logged: i64) {
+        self.crest.raise(date, logged);
     }
 
     /// Takes word that it must be down again, and not merely below the threshold, to be low.
@@ -118,17 +129,20 @@ impl Low {
             };
             let is_joined = is_joined || is_next_to(after);
             self.overlap = Some(Overlap { proof, after, delay_ms, last: date, is_joined });
+            if terms.rule.take == Take::Sum {
+                note_as_logged(&mut self.copies, terms, it);
+            }
         }
         self.allow_for(terms, it, high);
     }
 
-    /// Takes a new reading, which `high` has taken. Returns whether it shows the gauge low. The first behind a signed
-    /// gap never does, since that is where a gauge puts a row that may be another station's.
+    /// Takes a new reading, which `high` has taken, and the end of any flood that it shows. Returns whether it shows the gauge
+    /// low. The first behind a signed gap never does, since that is where a gauge puts a row that may be another station's.
     pub(crate) fn take(
         &mut self,
         terms: Terms<'_>,
         it: &Row,
-        is_high: bool,
+        high_until: Option<i64>,
         follows_gap: bool,
         high: &High,
     ) -> bool {
@@ -145,13 +159,15 @@ impl Low {
         if let Some(overlap) = self.overlap.take_if(has_caught_up) {
             self.proof = overlap.proof;
         }
-        if !it.is_timely() {
-            self.untimely = it.logged;
+        self.crest.take(terms, it);
+        // What came in order from before the crest was a backlog, and has served no window and no hold.
+        if self.crest.is_between(&before, it) {
+            self.doubt_until(0);
         }
-        if is_high {
-            let is_wild = date > it.logged + WRONG_MS_MAX;
-            self.crest = self.crest.max(if is_wild { it.logged + terms.limit_ms() + SLACK_MS } else { date });
+        if let Some(until) = high_until {
+            self.crest.raise(until, it.logged);
         }
+        let (is_high, is_after) = (high_until.is_some(), self.crest.is_before(terms, it));
         // A step back within a bucket changes no window, unless it takes the place of a row.
         let is_near = step == 0 || (-rule.bucket_ms()..0).contains(&step) && it.earlier.is_none();
         let shares_date = self.newest.is_some() && is_near;
@@ -166,12 +182,10 @@ impl Low {
         if let Some(value) = it.earlier.filter(|_| step == 0 && rule.take == Take::Sum && !terms.is_tip(it)) {
             self.allow_for(terms, &Row { sample: Sample { value, ..it.sample }, ..*it }, high);
         }
-        let is_down = !is_high && figure <= terms.limits.clear && date > self.crest;
+        let is_down = !is_high && figure <= terms.limits.clear && is_after;
         let has_fallen =
             self.fall.take(rule, date, is_down, &Gain::default()) && self.fall.whole < Some(date);
         self.fell = self.fell.or(Some(it.logged).filter(|_| !shares_date)).filter(|_| has_fallen);
-        // A clock that was ahead in the flood has been set right if its readings keep coming on time.
-        let is_after = date > self.crest || it.logged - self.untimely > terms.limit_ms() + SLACK_MS;
         let serve = |proof: &mut Proof| {
             let most = proof.most(terms, it.sample, it.logged, high, &self.gain).max(figure);
             proof.is_low &= !is_high && most <= terms.limits.above;
@@ -182,13 +196,18 @@ impl Low {
         if let Some(overlap) = &mut self.overlap {
             serve(&mut overlap.proof);
         }
+        self.rests_on_copies = !self.copies.is_empty() && {
+            let wary = Proof { others: self.copies.clone(), ..self.proof };
+            wary.most(terms, it.sample, it.logged, high, &self.gain) > terms.limits.above
+        };
         // One that stays wrong must not keep back the all-clear for ever. It is never fresh, so it opens no gate.
         let has_lasted = |since| it.logged - since > rule.window_ms + rule.hold_ms + terms.limit_ms();
         let is_low = !shares_date
             && !follows_gap
             && if it.is_in_order() { is_served && is_after } else { self.fell.is_some_and(has_lasted) };
         if is_low {
-            (self.proof.is_low, self.crest) = (true, 0);
+            self.proof.is_low = true;
+            self.crest.end();
         }
         is_low
     }
@@ -221,13 +240,10 @@ impl Low {
     /// Allows for a reading to have been made when it was logged.
     fn allow_for(&mut self, terms: Terms<'_>, it: &Row, high: &High) {
         let (rule, newest) = (terms.rule, self.newest.unwrap_or(*it).sample);
-        let value = if rule.take == Take::Sum { it.sample.value.max(0) } else { it.sample.value };
         if rule.take != Take::Latest {
-            self.proof.others.add(rule, Sample { at: it.logged, value, ..it.sample }, false);
-            self.proof
-                .others
-                .forget_before(it.logged - rule.window_ms - terms.limit_ms().min(8 * rule.window_ms));
+            note_as_logged(&mut self.proof.others, terms, it);
         }
+        let value = if rule.take == Take::Sum { it.sample.value.max(0) } else { it.sample.value };
         let top = if rule.take == Take::Latest { value } else { value.max(newest.value) };
         let most = self.proof.most(terms, Sample { value: top, ..newest }, it.logged, high, &self.gain);
         self.proof.is_low &= most <= terms.limits.above;
@@ -235,6 +251,14 @@ impl Low {
             (self.proof.spell.down, self.proof.down_from) = (None, it.logged + LAG_MS + 1);
         }
     }
+}
+
+/// Adds a reading to a series under its log time.
+fn note_as_logged(series: &mut Series, terms: Terms<'_>, it: &Row) {
+    let rule = terms.rule;
+    let value = if rule.take == Take::Sum { it.sample.value.max(0) } else { it.sample.value };
+    series.add(rule, Sample { at: it.logged, value, ..it.sample }, false);
+    series.forget_before(it.logged - rule.window_ms - terms.limit_ms().min(8 * rule.window_ms));
 }
 
 impl Proof {

@@ -1,12 +1,13 @@
 //! Where a reading stands among its gauge's earlier ones.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::SLACK_MS;
-use crate::window::{Sample, grow};
+use crate::recent::Recent;
+use crate::window::Sample;
+use crate::{SLACK_MS, Take};
+
+/// The bytes in which a gauge's levels are remembered. Rain has no such limit, since a copy or a correction changes a sum.
+const LEVEL_BYTES: usize = 2_048;
 
 /// A reading with both its times, and what is doubtful about it. With none of these doubts it is *in order*.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -27,13 +28,21 @@ pub(crate) struct Row {
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Order {
-    /// The dates and values of the last readings but for copies, in the log's order, and the latest date of any.
-    recent: Arc<VecDeque<(i64, i64)>>,
-    latest: i64,
+    /// The last readings but for copies.
+    recent: Recent,
     /// Readings up to this date may be copies of those that are no longer among them.
     pub(crate) forgotten_until: Option<i64>,
     /// The date of the newest reading in order.
     pub(crate) present: i64,
+    ahead: Option<Ahead>,
+}
+
+/// The latest date that is ahead of its log time. If that was one from before an outage, the next two will bear it out.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Ahead {
+    date: i64,
+    logged: i64,
+    has_moved_on: bool,
 }
 
 impl Row {
@@ -63,26 +72,27 @@ impl Row {
 }
 
 impl Order {
-    /// The values that it remembers under this date, newest first.
+    /// The values that it remembers under this date.
     pub(crate) fn values_at(&self, date: i64) -> impl Iterator<Item = i64> {
-        let count = if date <= self.latest { self.recent.len() } else { 0 };
-        self.recent.range(..count).rev().filter(move |it| it.0 == date).map(|it| it.1)
+        self.recent.values_at(date)
     }
 
     /// Whether it remembers no reading between two dates, either by date or as they came.
     pub(crate) fn are_neighbours(&self, first: i64, next: i64) -> bool {
-        let dates = || self.recent.iter().map(|it| it.0);
+        let dates = || self.recent.dates();
         !dates().any(|it| first.min(next) < it && it < first.max(next))
             || dates().zip(dates().skip(1)).any(|pair| pair == (first, next))
     }
 
-    /// Takes the next reading, and remembers `room` of them.
-    pub(crate) fn take(&mut self, sample: Sample, logged: Option<i64>, room: usize) -> Row {
+    /// Takes the next reading.
+    pub(crate) fn take(&mut self, sample: Sample, logged: Option<i64>, take: Take) -> Row {
         let has_log_time = logged.is_some();
         let (date, logged) = (sample.at, logged.unwrap_or(sample.at.max(self.present)));
-        let earlier = self.values_at(date).next();
-        let is_copy = self.values_at(date).any(|value| value == sample.value);
-        let follows_others = self.recent.back().is_some_and(|last| last.0 != date);
+        self.catch_up(logged);
+        let (earlier, is_copy) = self
+            .values_at(date)
+            .fold((None, false), |(_, is_copy), value| (Some(value), is_copy || value == sample.value));
+        let follows_others = self.recent.last_date().is_some_and(|last| last != date);
         let is_late = date < self.present || date == self.present && follows_others;
         let row = Row {
             sample,
@@ -95,15 +105,33 @@ impl Order {
         };
         if row.is_in_order() {
             self.present = date;
+        } else if row.is_ahead && self.ahead.is_none_or(|it| it.date < date) {
+            self.ahead = Some(Ahead { date, logged, has_moved_on: false });
         }
         if !is_copy {
-            let recent = Arc::make_mut(&mut self.recent);
-            if recent.len() >= room {
-                self.forgotten_until = self.forgotten_until.max(recent.pop_front().map(|it| it.0.min(date)));
-            }
-            grow(recent).push_back((date, sample.value));
-            self.latest = self.latest.max(date);
+            let forgotten = self.recent.push(
+                date,
+                sample.value,
+                if take == Take::Sum { usize::MAX } else { LEVEL_BYTES },
+            );
+            // A wild date must not make every late reading a possible copy.
+            self.forgotten_until =
+                self.forgotten_until.max(forgotten.map(|it| it.min(date.max(self.present))));
         }
         row
+    }
+
+    /// The dates at which its gauge may have arrived.
+    pub(crate) fn fronts(&self) -> [i64; 2] {
+        [self.present, self.ahead.map_or(self.present, |it| it.date)]
+    }
+
+    fn catch_up(&mut self, logged: i64) {
+        let Some(ahead) = self.ahead.take_if(|it| it.logged != logged) else { return };
+        if ahead.date <= logged + SLACK_MS {
+            self.present = self.present.max(ahead.date);
+        } else if !ahead.has_moved_on {
+            self.ahead = Some(Ahead { logged, has_moved_on: true, ..ahead });
+        }
     }
 }

@@ -20,11 +20,15 @@ pub(crate) struct Heard {
     since: LogTime,
     /// Until when it has to find the valley again, after short outages.
     back_by: i64,
+    /// Whether it is a sign of life. One that is hidden, in doubt or older than a suspension only puts the alert off.
+    pub(crate) is_sure: bool,
+    /// Whether it may follow a gap that is before the start. That bears on no document.
+    may_follow_gap: bool,
 }
 
 impl Heard {
-    pub(crate) fn new(at: Moment, logged: LogTime) -> Self {
-        Self { at, since: logged, back_by: 0 }
+    pub(crate) fn new(at: Moment, logged: LogTime, is_sure: bool, may_follow_gap: bool) -> Self {
+        Self { at, since: logged, back_by: 0, is_sure, may_follow_gap }
     }
 
     /// Whether it is on time, by the default period if it has none, and with no allowance for short outages.
@@ -32,7 +36,9 @@ impl Heard {
         let (terms, missed) = (rule.terms(sensor, NEWEST), (rule.periods() + 999_999) / 1_000_000);
         let by_default = if terms.are_stated() { i64::MAX } else { terms.time_to_miss_ms(missed) };
         let most = by_default.min(rule.silence_ms(sensor, self.at.index));
-        millis(now).is_some_and(|now| millis(self.since).is_none_or(|since| now - since <= most))
+        self.is_sure
+            && !self.may_follow_gap
+            && millis(now).is_some_and(|now| millis(self.since).is_none_or(|since| now - since <= most))
     }
 
     /// Takes a step of log time. If that was a leap, the valley was down or had no time, which is no gauge's fault.

@@ -7,18 +7,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Book, LogTime, Payload, Roster, SensorId};
 
+use crate::agreement::Agreement;
 use crate::alert::RAISED_MAX;
 use crate::doubt::Doubt;
 use crate::gauge::{Gauge, Shown};
 use crate::rule::NEWEST;
 use crate::silence::Heard;
-use crate::suspended::Suspended;
+use crate::suspended::{Held, Place, Suspended};
+use crate::time::{date, millis};
 use crate::{Alert, Millionths, Moment, Record, Rule, Standing, Take, Vote};
 
 /// The most readings that an alert cites.
 pub const EVIDENCE_MAX: usize = 128;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 16);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 17);
 
 /// The three states of a gate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,6 +67,11 @@ struct Known {
     start: u64,
     /// Under a rule on silence, the gauges that are not silent.
     heard: BTreeMap<SensorId, Heard>,
+    /// Under such a rule, those that have fallen silent, and those that would be high but for a suspension.
+    silent: BTreeMap<SensorId, Heard>,
+    muted: BTreeMap<SensorId, Vote>,
+    /// Under such a rule, whether each gauge has signed a gap since its last valid reading.
+    follows_gap: BTreeMap<SensorId, bool>,
     high: BTreeMap<SensorId, Vote>,
     raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
     changes: u64,
@@ -75,6 +82,15 @@ struct Known {
     /// The subjects whose documents rest on what was taken over.
     inherited: BTreeSet<Option<SensorId>>,
     suspended: Suspended,
+    agreement: Agreement,
+}
+
+impl Known {
+    /// Takes word that a gauge is not silent, or that its silence means nothing.
+    fn end_silence(&mut self, sensor: SensorId) {
+        self.silent.remove(&sensor);
+        self.muted.remove(&sensor);
+    }
 }
 
 impl Watch {
@@ -143,7 +159,15 @@ impl Watch {
             }
             self.known.suspended.begin(it);
             self.known.fallen.remove(&it.gauge);
-            if self.known.high.get(&it.gauge).is_some_and(|vote| is_new || self.is_void(it.gauge, vote)) {
+            self.known.agreement.forget(it.gauge);
+            if self.rule.take == Take::Silence {
+                self.mute(it.gauge);
+            } else if self
+                .known
+                .high
+                .get(&it.gauge)
+                .is_some_and(|vote| is_new || self.is_void(it.gauge, vote))
+            {
                 self.known.high.remove(&it.gauge);
             }
             self.gauges.entry(it.gauge).and_modify(|gauge| gauge.suspend(it.logged));
@@ -151,9 +175,14 @@ impl Watch {
         alerts
     }
 
-    /// Whether an officer has this gauge out of use, as of its log time.
-    pub fn is_suspended(&self, sensor: SensorId) -> bool {
-        self.known.suspended.until(sensor, self.known.time).is_some()
+    /// Whether an officer has this gauge out of use, at a time which the log may not have reached.
+    pub fn is_suspended(&self, sensor: SensorId, now: LogTime) -> bool {
+        self.known.suspended.until(sensor, now.max(self.known.time)).is_some()
+    }
+
+    /// Whether its documents may depend on just where log time has leapt.
+    pub fn needs_marks(&self) -> bool {
+        self.rule.take == Take::Silence || self.known.suspended.has_held
     }
 
     /// Takes the next record. Those of other gauges change nothing, and may be left out.
@@ -169,20 +198,8 @@ impl Watch {
         let at =
             Moment { index: record.index, row: before.map_or(0, |it| it.row.saturating_add(1)), time_ms };
         self.last = Some(at);
-        match if matches!(record.payload, Payload::Reading(it) if it.is_import()) {
-            None
-        } else if self.rule.take == Take::Silence {
-            self.hear(sensor, at, record)
-        } else if self.hides(record) {
-            self.gauges.entry(sensor).or_default().suspend(record.logged);
-            None
-        } else {
-            self.show(sensor, record)
-        } {
-            Some(Shown::High(vote)) => alerts.extend(self.go_up(sensor, at, vote)),
-            Some(Shown::Low(vote)) => self.come_down(sensor, at, vote),
-            Some(Shown::Fallen) => self.known.fallen.extend(self.known.high.remove_entry(&sensor)),
-            None => {}
+        if !matches!(record.payload, Payload::Reading(it) if it.is_import()) {
+            alerts.extend(self.weigh(at, record, self.place(record)));
         }
         alerts.extend(self.pass(record.logged));
         alerts
@@ -199,6 +216,18 @@ impl Watch {
         let mut ending = std::mem::take(&mut self.known.ending);
         ending.retain(|_, it| self.are_too_few(it.at, before));
         let mut alerts = Vec::from_iter(ending.into_values().map(|it| self.end(it)));
+        for Held { at, payload, .. } in self.known.suspended.pass(before, time) {
+            alerts.extend(self.weigh(
+                at,
+                Record { index: at.index, logged: before, payload: &payload },
+                Place::AtEnd,
+            ));
+        }
+        // A silence that was taken over has no reading to fall due again.
+        let is_back = |sensor: &SensorId, _: &mut Vote| {
+            !self.known.heard.contains_key(sensor) && self.known.suspended.until(*sensor, time).is_none()
+        };
+        self.known.high.extend(self.known.muted.extract_if(.., is_back));
         let is_silent = |sensor: &SensorId, heard: &mut Heard| {
             heard.pass(&self.rule, *sensor, before, time);
             heard.is_overdue(&self.rule, *sensor, time) && self.known.suspended.until(*sensor, time).is_none()
@@ -206,8 +235,11 @@ impl Watch {
         if before != time {
             let mut silent = Vec::from_iter(self.known.heard.extract_if(.., is_silent));
             // In this order it makes no difference which times in between a light follower has missed.
-            silent.sort_by_key(|(sensor, heard)| heard.due(&self.rule, *sensor));
-            for (sensor, Heard { at, .. }) in silent {
+            let resumed = |sensor| millis(self.known.suspended.last(sensor)?.until).map(|ms| ms - 1);
+            silent.sort_by_key(|(sensor, heard)| heard.due(&self.rule, *sensor).max(resumed(*sensor)));
+            for (sensor, heard @ Heard { at, .. }) in silent {
+                self.known.muted.remove(&sensor);
+                self.known.silent.insert(sensor, heard);
                 let figure = Millionths(self.rule.periods() + 1);
                 alerts.extend(self.go_up(sensor, at, Vote { figure, evidence: vec![at.index] }));
             }
@@ -254,6 +286,11 @@ impl Watch {
         let is_doubted =
             move |id: &SensorId| !self.known.high.contains_key(id) && self.doubt(*id, now).is_some();
         self.expected().map(|(id, _)| id).filter(is_doubted)
+    }
+
+    /// Why it has one of those in doubt, in words that follow the gauge's name.
+    pub fn why_doubted(&self, sensor: SensorId, now: LogTime) -> Option<String> {
+        Some(self.explain(sensor, self.doubt(sensor, now)?))
     }
 
     /// The subjects for which it holds, each with the reading that has raised it, unless that was taken over.
@@ -305,7 +342,9 @@ impl Watch {
 
     /// Whether the reading at this index may yet have a document, once log time has moved on.
     pub fn is_pending(&self, index: u64) -> bool {
-        self.ending_at(index).is_some() || self.known.heard.values().any(|it| it.at.index == index)
+        self.ending_at(index).is_some()
+            || self.known.suspended.holds(index)
+            || self.known.heard.values().any(|it| it.at.index == index)
     }
 
     /// The last record that it has taken.
@@ -316,7 +355,7 @@ impl Watch {
     /// What it has told.
     pub fn standing(&self) -> Standing {
         Standing {
-            high: self.known.high.clone(),
+            high: self.known.high.iter().chain(&self.known.muted).map(|(id, it)| (*id, it.clone())).collect(),
             raised: self.known.raised.clone(),
             changes: self.known.changes,
         }
@@ -328,11 +367,15 @@ impl Watch {
         for (&sensor, inherited) in &told.high {
             if !self.known.high.contains_key(&sensor)
                 && !self.is_low(sensor)
+                && !self.known.heard.contains_key(&sensor)
                 && !self.is_void(sensor, inherited)
             {
                 self.known.high.insert(sensor, inherited.clone());
                 self.known.ending.remove(&self.subject(sensor));
                 self.known.inherited.insert(self.subject(sensor));
+                if self.rule.take == Take::Silence && self.is_suspended(sensor, self.known.time) {
+                    self.mute(sensor);
+                }
             }
         }
         // A flood that is over is no news, though its all-clear waits or doubt has kept that back. Over the log alone, that
@@ -365,8 +408,63 @@ impl Watch {
         self.gauges.get(&sensor)
     }
 
-    pub(crate) fn hides(&self, record: Record<'_>) -> bool {
-        self.known.suspended.hides(record)
+    pub(crate) fn place(&self, record: Record<'_>) -> Place {
+        self.known.suspended.place(record)
+    }
+
+    /// Lets a record show as much as its place allows.
+    fn weigh(&mut self, at: Moment, record: Record<'_>, place: Place) -> Vec<Alert> {
+        let sensor = record.sensor();
+        let shown = match place {
+            _ if self.rule.take == Take::Silence => self.hear(sensor, at, record, place),
+            Place::Outside => self.show(sensor, record),
+            Place::AtEnd => {
+                let shown = self.show(sensor, record);
+                self.hide(record);
+                shown.filter(|it| matches!(it, Shown::High(_)))
+            }
+            Place::Inside | Place::Open => {
+                if place == Place::Open {
+                    self.known.suspended.hold(at, record, sensor);
+                }
+                self.hide(record);
+                None
+            }
+        };
+        if self.rule.agree.is_some() {
+            let (agreement, date) = (&mut self.known.agreement, date(at.time_ms));
+            match &shown {
+                Some(Shown::High(vote)) => {
+                    agreement.rise(sensor, self.rule.terms(sensor, at.index), date, vote)
+                }
+                Some(_) => agreement.fall(sensor, date),
+                None => {}
+            }
+        }
+        match shown {
+            Some(Shown::High(vote)) => return self.go_up(sensor, at, vote),
+            Some(Shown::Low(vote)) => self.come_down(sensor, at, vote),
+            Some(Shown::Fallen) => self.known.fallen.extend(self.known.high.remove_entry(&sensor)),
+            None => {}
+        }
+        Vec::new()
+    }
+
+    /// Like any hole, it belies an all-clear that waits.
+    fn hide(&mut self, record: Record<'_>) {
+        self.known.ending.remove(&Some(record.sensor()));
+        let gauge = self.gauges.entry(record.sensor()).or_default();
+        match record.payload {
+            Payload::Reading(reading) => gauge.lose(record.logged, reading),
+            Payload::Gap(_) => gauge.suspend(record.logged),
+        }
+    }
+
+    /// Takes a suspension under a rule on silence. The silence goes on beneath it, and falls due again at its end.
+    fn mute(&mut self, sensor: SensorId) {
+        self.known.muted.extend(self.known.high.remove_entry(&sensor));
+        self.known.heard.extend(self.known.silent.remove_entry(&sensor));
+        self.known.heard.entry(sensor).and_modify(|it| it.is_sure = false);
     }
 
     /// A silence is raised long after the reading that it cites, and so may be newer than a suspension.
@@ -374,16 +472,29 @@ impl Watch {
         self.rule.take != Take::Silence && self.known.suspended.voids(sensor, vote)
     }
 
-    fn hear(&mut self, sensor: SensorId, at: Moment, record: Record<'_>) -> Option<Shown> {
+    fn hear(&mut self, sensor: SensorId, at: Moment, record: Record<'_>, place: Place) -> Option<Shown> {
         for revoked in self.rule.excused(at.index) {
             if revoked.times.is_none() {
                 self.known.heard.remove(&revoked.sensor);
             }
             self.known.high.remove(&revoked.sensor);
+            self.known.end_silence(revoked.sensor);
         }
-        let Payload::Reading(reading) = record.payload else { return None };
+        let Payload::Reading(reading) = record.payload else {
+            self.known.follows_gap.insert(sensor, true);
+            return None;
+        };
         self.rule.measured(reading).filter(|it| self.rule.is_valid(it))?;
-        self.known.heard.insert(sensor, Heard::new(at, record.logged));
+        // Behind a gap a gauge puts a row that may be another station's, and a late start may have missed that gap.
+        let follows_gap = self.known.follows_gap.insert(sensor, false);
+        let is_sure = place == Place::Outside && follows_gap != Some(true);
+        let may_follow_gap = follows_gap.is_none() && self.known.start > 0 && reading.number > 1;
+        self.known.heard.insert(sensor, Heard::new(at, record.logged, is_sure, may_follow_gap));
+        self.known.end_silence(sensor);
+        if !is_sure {
+            self.known.high.remove(&sensor);
+            return None;
+        }
         Some(Shown::Low(Vote { figure: Millionths(0), evidence: vec![at.index] }))
     }
 
@@ -446,7 +557,11 @@ impl Watch {
 
     /// Whether the last readings of this gauge showed it low, however old they are.
     pub fn is_low(&self, sensor: SensorId) -> bool {
-        self.gauges.get(&sensor).is_some_and(|it| it.low.is_low()) || self.known.heard.contains_key(&sensor)
+        self.gauges.get(&sensor).is_some_and(|it| it.low.is_low()) || self.is_heard(sensor)
+    }
+
+    fn is_heard(&self, sensor: SensorId) -> bool {
+        self.known.heard.get(&sensor).is_some_and(|it| it.is_sure)
     }
 
     fn origin(&self, subject: Option<SensorId>) -> Option<u64> {
@@ -471,7 +586,25 @@ impl Watch {
         let is_untold = surplus.is_some() && !self.known.raised.contains_key(&gauge);
         // A silence that an edit has made longer falls due again, at the reading whose alert still stands.
         let stands = self.known.raised.get(&gauge).is_some_and(|all| all.contains(&at));
-        if stands || !(is_new && surplus == Some(0) || is_untold) {
+        // An all-clear that waits is void if the gauges agreed before its date, and is due first if they agreed after it.
+        let is_after_end = self.known.ending.get(&gauge).map(|it| it.at.time_ms < at.time_ms);
+        let mut earlier = BTreeMap::new();
+        if gauge.is_none()
+            && surplus.is_none()
+            && is_after_end.unwrap_or(!self.known.raised.contains_key(&gauge))
+        {
+            let fallen = self.known.agreement.high_at(date(at.time_ms));
+            earlier.extend(
+                fallen.filter(|(id, _)| !self.known.high.contains_key(id)).map(|(id, it)| (id, it.clone())),
+            );
+        }
+        let has_agreed =
+            !earlier.is_empty() && Some(self.known.high.len() + earlier.len()) >= self.rule.agree;
+        if stands || !(is_new && surplus == Some(0) || is_untold || has_agreed) {
+            return Vec::new();
+        }
+        if gauge.is_none() && self.rule.take != Take::Silence && is_after_end == Some(false) {
+            self.known.ending.remove(&gauge);
             return Vec::new();
         }
         let ended = self.known.ending.remove(&gauge).map(|it| self.end(it));
@@ -482,9 +615,9 @@ impl Watch {
         self.known.changes += 1;
         // Each gauge is cited once before any is cited twice.
         let votes = gauge.map_or(self.known.high.range(..), |own| self.known.high.range(own..=own));
-        let votes = Vec::from_iter(votes);
-        let firsts = votes.iter().flat_map(|(_, vote)| vote.evidence.iter().take(1));
-        let rest = votes.iter().flat_map(|(_, vote)| vote.evidence.iter().skip(1));
+        let votes = BTreeMap::from_iter(votes.chain(&earlier));
+        let firsts = votes.values().flat_map(|vote| vote.evidence.iter().take(1));
+        let rest = votes.values().flat_map(|vote| vote.evidence.iter().skip(1));
         let others = firsts.chain(rest).copied().filter(|index| *index != at.index);
         let evidence = [at.index].into_iter().chain(others).take(EVIDENCE_MAX).collect();
         let gauges = votes.iter().map(|(id, vote)| (**id, vote.figure)).collect();
@@ -525,7 +658,7 @@ impl Watch {
                 let terms = self.rule.terms(*id, at.index);
                 it.is_low_at(terms, at.time_ms) && !it.is_lost_at(terms, logged)
             };
-            !(self.known.heard.contains_key(id) && self.known.suspended.until(*id, logged).is_none()
+            !(self.is_heard(*id)
                 || self.gauges.get(id).is_some_and(is_low)
                 || self.rule.is_excused(*id, at.index))
         };
@@ -533,12 +666,13 @@ impl Watch {
         if self.known.high.len() >= agree || still_hold() {
             return false;
         }
-        self.holdouts = self.rule.gauges_at(at.index).filter(may_be_high).take(agree).collect();
+        self.holdouts = Vec::from_iter(self.rule.gauges_at(at.index).filter(may_be_high).take(agree));
         self.holdouts.len() < agree
     }
 
     fn end(&mut self, all_clear: Alert) -> Alert {
         self.known.raised.remove(&all_clear.gauge);
+        self.known.agreement.end(date(all_clear.at.time_ms));
         self.known.changes += 1;
         let from = self.origin(all_clear.gauge);
         if all_clear.gauge.is_some() || self.known.high.is_empty() {

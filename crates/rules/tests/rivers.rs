@@ -1,5 +1,7 @@
 //! The example's rules on generated rivers, against a second implementation that keeps every reading.
 
+mod common;
+
 use std::collections::BTreeMap;
 
 use rand::rngs::StdRng;
@@ -217,7 +219,7 @@ fn compare(has_period: bool) -> u32 {
                 if least != Alert {
                     doubted[place] = Some(doubted[place] != Some(false) && most != Clear);
                 }
-                let answer = watches[place].state(now).answer;
+                let answer = common::answer_on_trust(&watches[place], now);
                 assert!((least..=most).contains(&answer), "{seed}, {} at {index}: {answer:?}", rule.name);
                 let stands = raised.iter().any(|((rule, _), at)| *rule == place && !at.is_empty());
                 assert!(
@@ -268,7 +270,10 @@ fn history_that_is_sent_again_never_clears_what_holds() {
                 again.take(Record { index, logged, payload: &history[place] });
                 let all_clears = again.pass(log_time(now_ms + 5_000));
                 assert!(!holds || all_clears.is_empty(), "{seed}: an all-clear at {index}");
-                assert!(!holds || again.state(logged).answer != Clear, "{seed}: clear at {index}");
+                assert!(
+                    !holds || common::answer_on_trust(&again, logged) != Clear,
+                    "{seed}: clear at {index}"
+                );
                 index += 1;
             }
             floods += u32::from(holds);

@@ -10,18 +10,19 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewatch_disk::durable;
 use tidewatch_proof::{LogTime, Reading, SensorId, Unsealed};
-use tidewatch_rules::{Answer, Millionths, Rule, RuleState, Watch};
+use tidewatch_rules::{Answer, Digest, Millionths, Rule, RuleState, Watch};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::outbox::ALLOWANCE;
 use super::outputs::Outputs;
 use super::watches::Watches;
+use super::wordings::Wordings;
 use crate::blocking::blocking;
 use crate::cap::not_saved::{self, Showing};
 use crate::dating::Stretch;
 
-/// The readings that are held for windows, in equal shares for the gauges that have any.
+/// The readings that are held one by one, in equal shares for the gauges that have any. Older ones go into digests.
 const HELD_MAX: usize = 1 << 15;
 const SHARE_MIN: usize = 16;
 /// The documents that may wait for a broker or a disk. A further one is made when there is room.
@@ -36,6 +37,9 @@ pub(super) struct Lookout {
     outputs: Arc<Outputs>,
     found: mpsc::Receiver<Vec<Unsealed>>,
     held: BTreeMap<SensorId, BTreeMap<Print, (Reading, Unsealed)>>,
+    /// By the gauge, and a rule's name. They hold only under this version of the rules.
+    digests: BTreeMap<SensorId, BTreeMap<String, Digest>>,
+    wordings: Arc<Wordings>,
     /// The gauges whose readings the rules have yet to see.
     unjudged: BTreeSet<SensorId>,
     /// Each gauge's last number in the log, as far as this run has read it.
@@ -108,8 +112,22 @@ impl Lookout {
         if let Some(file) = file {
             tasks.spawn(keep(outputs.clone(), file, highs.subscribe()));
         }
-        let (held, unjudged, saved, told) = Default::default();
-        Self { outputs, found, held, unjudged, saved, passed_ms, highs, told, is_needed, tasks }
+        let (held, digests, unjudged, saved, told) = Default::default();
+        let wordings = outputs.wordings();
+        Self {
+            outputs,
+            found,
+            held,
+            digests,
+            wordings,
+            unjudged,
+            saved,
+            passed_ms,
+            highs,
+            told,
+            is_needed,
+            tasks,
+        }
     }
 
     /// Returns when a new reading has come.
@@ -147,7 +165,7 @@ impl Lookout {
             else {
                 continue;
             };
-            high.retain(|sensor, it| it.holds_under(watch.rule()) && !watch.is_suspended(*sensor));
+            high.retain(|sensor, it| it.holds_under(watch.rule()) && !watch.is_suspended(*sensor, now));
             high.retain(|sensor, High { reading, .. }| {
                 let is_reached =
                     self.saved.get(sensor) >= Some(&reading.number) || watch.has_reached(reading);
@@ -183,8 +201,10 @@ impl Lookout {
     }
 
     fn judge(&mut self, watches: &Watches, now: LogTime, highs: &mut Highs) {
-        let reach_ms =
-            self.outputs.wordings().rules().iter().map(Rule::reach_ms).max().unwrap_or(0) as u64 + 60_000;
+        if !Arc::ptr_eq(&std::mem::replace(&mut self.wordings, self.outputs.wordings()), &self.wordings) {
+            self.digests.clear();
+        }
+        let reach_ms = self.wordings.rules().iter().map(Rule::reach_ms).max().unwrap_or(0) as u64 + 60_000;
         let (now_ms, share) = (now.unix_ms().unwrap_or(0), SHARE_MIN.max(HELD_MAX / self.held.len().max(1)));
         for sensor in std::mem::take(&mut self.unjudged) {
             let (held, saved) = (self.held.entry(sensor).or_default(), self.saved.get(&sensor));
@@ -193,13 +213,15 @@ impl Lookout {
                 leads.iter().any(|ms| date.abs_diff(now_ms.saturating_add_signed(*ms)) <= reach_ms)
             };
             held.retain(|_, (it, _)| Some(&it.number) > saved && is_near(it.time_ms));
-            while held.len() > share {
-                held.pop_first();
-            }
+            let (digests, surplus) =
+                (self.digests.entry(sensor).or_default(), held.len().saturating_sub(share));
             let (readings, signed): (Vec<_>, Vec<_>) =
                 held.values().map(|(reading, signed)| (reading, signed)).unzip();
             for watch in &watches.all {
-                if let Some((place, Millionths(millionths))) = watch.high_among(&readings, now) {
+                let digest = digests.entry(watch.rule().name.clone()).or_default();
+                let found = watch.high_after(digest, &readings, now);
+                watch.digest(digest, sensor, &readings[..surplus], now);
+                if let Some((place, Millionths(millionths))) = found {
                     // Its flood may be saved and over, which only the rules that read the log again can tell.
                     if watches.is_rebuilding() && readings[place].time_ms <= self.passed_ms {
                         self.unjudged.insert(sensor);
@@ -217,6 +239,7 @@ impl Lookout {
                     highs.entry(watch.rule().name.clone()).or_default().insert(sensor, high);
                 }
             }
+            (0..surplus).for_each(|_| _ = held.pop_first());
         }
     }
 

@@ -17,8 +17,6 @@ const LATE_MS_MAX: u64 = 3_600_000;
 /// A proposal lapses after this long, or once its officer has made so many more.
 const PROPOSAL_SECONDS_MAX: u64 = 7 * 86_400;
 const PROPOSALS_MAX: usize = 8;
-/// How many of each gauge's suspensions are remembered, for rules that read the log again.
-const SUSPENSIONS_MAX: usize = 64;
 
 /// The rules, suspensions and corrections as of some index, and the proposals that wait.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -116,6 +114,9 @@ impl Act {
 }
 
 impl Book {
+    /// How many of each gauge's suspensions and resumptions are remembered.
+    pub const SUSPENSIONS_MAX: usize = 64;
+
     /// That of these entries, in the log's order from its beginning, and each statement among them.
     pub fn of<'a>(roster: &Roster, entries: impl IntoIterator<Item = &'a Dated>) -> (Self, Vec<Act>) {
         let mut book = Self::default();
@@ -243,7 +244,7 @@ impl Book {
         let since = self.suspension(gauge, logged).map_or(logged, |it| it.since);
         let until = LogTime::saturating(logged.era(), logged.seconds().unwrap_or(0) + u64::from(seconds));
         let oldest =
-            self.suspensions(0).rev().filter(|it| it.gauge == gauge).nth(SUSPENSIONS_MAX - 1).copied();
+            self.suspensions(0).rev().filter(|it| it.gauge == gauge).nth(Self::SUSPENSIONS_MAX - 1).copied();
         if let Some(oldest) = oldest {
             self.suspensions.remove(&oldest.index);
         }

@@ -51,11 +51,6 @@ impl Rule {
         self.gauges.keys().copied().take_while(move |id| id.index() < count)
     }
 
-    /// An equal share of some room, for each of its gauges at this index.
-    pub(crate) fn share(&self, room: usize, index: u64) -> usize {
-        room / self.sensors_at(index).unwrap_or(self.gauges.len()).max(1)
-    }
-
     /// With a gauge's period by the roster at this index.
     pub(crate) fn terms(&self, sensor: SensorId, index: u64) -> Terms<'_> {
         Terms { rule: self, limits: self.limits(sensor), period_ms: self.period_ms(sensor, index) }

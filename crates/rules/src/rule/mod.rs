@@ -1,6 +1,7 @@
 //! One rule as its file states it, and what makes it sound.
 
 mod enrolled;
+mod futile;
 mod terms;
 mod threshold;
 

@@ -3,6 +3,8 @@
 use tidewatch_proof::{Gap, LogTime, Payload, Reading, SensorId, Valley};
 use tidewatch_rules::{Alert, Answer, Record, RuleState, Rules, Watch};
 
+use crate::common::answer_on_trust;
+
 pub(crate) const NOW_MS: u64 = 10_000_000;
 pub(crate) const DAY_MINUTES: u64 = 24 * 60;
 pub(crate) const LEVEL: &str = "gauges = { gauge-0 = 0 }; kind = 'level'; above = 3";
@@ -41,7 +43,7 @@ impl Log {
         Self::in_valley(&valley(), keys)
     }
 
-    /// For a rule that watches so many gauges that it remembers only 256 readings of each.
+    /// For a rule that watches a thousand gauges.
     pub(crate) fn crowded(keys: &str) -> Self {
         let valley = Valley::new([1; 32], 4, 1_024).expect("a sound valley");
         Self::in_valley(&valley, &patient(keys.trim_start_matches("gauges = { gauge-0 = 0 }; ")))
@@ -118,7 +120,7 @@ impl Log {
     pub(crate) fn answer_at(&self, now_ms: u64) -> Answer {
         let state = self.state_at(now_ms);
         assert!(!is_only_back(&state), "only its silence keeps the gauge from `clear`");
-        state.answer
+        answer_on_trust(&self.watch, self.time(now_ms.div_ceil(1_000)))
     }
 
     /// Whether the answer is `unknown`, and only since a gauge is just back from a silence.

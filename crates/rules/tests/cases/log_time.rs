@@ -86,13 +86,14 @@ fn evidence_is_bounded() {
     assert_eq!((alerts.len(), alerts[0].evidence.len()), (1, EVIDENCE_MAX));
 }
 
-/// The debug form shows every field, so nothing that grows can hide from it.
+/// A snapshot has every field that grows with readings.
 #[test]
 fn memory_stops_growing_however_readings_are_dated() {
     use rand::prelude::*;
     for (spread, is_timed) in [(0, true), (9_000, true), (1 << 30, true), (9_000, false)] {
         let (mut log, mut rng) = (Log::crowded(SUM), StdRng::seed_from_u64(spread));
-        for step in 0..30_000 {
+        let mut sizes = Vec::new();
+        for step in 1..=30_000 {
             let logged = if is_timed { log.time(20 * step + spread / 2) } else { LogTime::NONE };
             let payload = reading(
                 0,
@@ -101,8 +102,35 @@ fn memory_stops_growing_however_readings_are_dated() {
             );
             log.append(logged, &payload);
             log.append(logged, &payload);
+            if step % 10_000 == 0 {
+                let mut snapshot = Vec::new();
+                log.watch.clone().snapshot(&mut snapshot).unwrap();
+                sizes.push(snapshot.len());
+            }
         }
-        let size = format!("{:?}", log.watch).len();
-        assert!(size < 200_000, "{size} characters");
+        assert!(sizes[2] < sizes[1] + sizes[1] / 20 && sizes[2] < 200_000, "{sizes:?} bytes");
     }
+}
+
+/// The first reading afterwards has the log time from before.
+#[test]
+fn a_blackout_makes_no_rise_of_a_slow_river_and_no_cloudburst_of_two_showers() {
+    for (keys, kind, before, after) in [(RISE, "level", 1.0, 2.0), (SUM, "rain", 20.0, 20.0)] {
+        for minutes in [5, 1] {
+            let mut log = Log::with_period(minutes, keys);
+            log.live(0, &[(0, before)]);
+            assert_eq!(log.append(log.time(20), &reading(0, 60 * 600, &format!("{kind}={after}"))), []);
+            let calm =
+                (1..30).map(|nth| (600 + nth * u64::from(minutes), if keys == SUM { 0.0 } else { after }));
+            assert!(!log.live(0, &Vec::from_iter(calm)).contains('!'), "{keys}");
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_jumps_ahead_in_a_cloudburst_puts_its_alert_off_by_one_reading_at_most() {
+    let mut log = Log::with_period(5, SUM);
+    assert_eq!(log.live(0, &[(0, 20.0)]) + &log.live(600, &[(601, 20.0), (602, 0.0)]), "..!");
+    let mut log = Log::with_period(1, SUM);
+    assert_eq!(log.live(0, &[(0, 20.0)]) + &log.live(600, &[(601, 20.0)]), ".!");
 }

@@ -1,8 +1,12 @@
 //! Stories of one rule and a few readings.
 
+mod agreements;
 mod backlogs;
 mod clocks;
+#[path = "../common/mod.rs"]
+mod common;
 mod defaults;
+mod doubts;
 mod drifts;
 mod imports;
 mod log;

@@ -569,3 +569,12 @@ fn a_copy_that_stands_where_a_row_is_due_does_not_show_that_none_is_missing() {
     log.live(0, &[(125, 1.0), (130, 1.0)]);
     assert_ne!(log.answer(), Answer::Clear, "the hold is not served");
 }
+
+/// They are more than a rule remembers one by one, so each that is taken for new pushes out another.
+#[test]
+fn days_of_steady_rain_that_are_all_sent_again_raise_no_alert() {
+    let (mut log, rows) =
+        (Log::with_period(1, SUM), Vec::from_iter((0..20_000).map(|minute| (minute, 0.333))));
+    assert!(!log.live(0, &rows).contains('!'));
+    assert!(!log.at_minute(20_000).minutes(&rows).contains('!'));
+}

@@ -190,3 +190,73 @@ fn no_suspension_ever_opens_a_gate_and_a_later_reader_has_the_same_documents() {
     }
     assert!(clears > 2_000, "{clears}");
 }
+
+#[test]
+fn a_suspension_ends_for_unsealed_readings_though_log_time_stands_still() {
+    let mut night = Night::new(ONE);
+    night.suspend(0, 2);
+    let at = |minute: u64| LogTime::from_bits(night.now().to_bits() + 60 * minute);
+    assert_eq!([1, 3].map(|minute| night.watches[0].is_suspended(SensorId(0), at(minute))), [true, false]);
+}
+
+#[test]
+fn a_gauge_whose_clock_is_ahead_raises_nothing_in_its_suspension() {
+    let mut night = Night::new(ONE);
+    assert_eq!([night.tick(&[1.0]), night.suspend(0, 5)], [Clear, Unknown]);
+    for _ in 0..4 {
+        night.tick(&[]);
+        night.report(0, night.minute + 60, 9.0);
+    }
+    assert_eq!([(); 3].map(|()| night.tick(&[])), [Unknown; 3]);
+    assert_eq!(night.documents, []);
+}
+
+#[test]
+fn a_suspended_silence_counts_toward_an_agreement_again_and_outlasts_a_lost_cache() {
+    for loses_cache in [false, true] {
+        let mut night = Night::new("kind = 'level'; take = 'silence'; above = 2; agree = 2");
+        night.tick(&[1.0; 3]);
+        _ = [(); 4].map(|()| night.tick(&[1.0; 2]));
+        night.suspend(2, 3);
+        if loses_cache {
+            let heir = Watch::new(night.watches[0].rule().clone(), night.log.last().unwrap().end());
+            let told = std::mem::replace(&mut night.watches[0], heir).standing();
+            night.watches[0].take_over(told);
+        }
+        night.tick(&[1.0; 2]);
+        assert!(night.watches[0].state(night.now()).high.is_empty());
+        _ = [(); 3].map(|()| night.tick(&[1.0; 2]));
+        assert_eq!([(); 3].map(|()| night.tick(&[1.0]))[2], Alert);
+        assert_eq!(night.documents.len(), 1);
+    }
+}
+
+#[test]
+fn a_gauge_that_reports_in_its_suspension_is_neither_silent_nor_heard_when_that_ends() {
+    let mut night = Night::new("gauges = { gauge-0 = 0 }; kind = 'level'; take = 'silence'; above = 2");
+    assert_eq!([night.tick(&[1.0]), night.suspend(0, 60)], [Clear, Unknown]);
+    assert_eq!([(); 9].map(|()| night.tick(&[0.0])), [Unknown; 9]);
+    assert_eq!([night.suspend(0, 0), night.tick(&[]), night.tick(&[1.0])], [Unknown, Unknown, Clear]);
+    assert_eq!(night.documents, []);
+}
+
+/// The gauge was suspended for reading too low. Any one officer's key can end that.
+#[test]
+#[should_panic(expected = "one key has opened the gate")]
+fn known_issue_one_key_cannot_put_a_gauge_that_reads_too_low_back_in_use() {
+    let mut night = Night::new(ONE);
+    assert_eq!([night.suspend(0, 60), night.tick(&[0.0]), night.suspend(0, 0)], [Unknown; 3]);
+    assert_ne!(night.tick(&[0.0]), Clear, "one key has opened the gate");
+}
+
+/// Its log time is still that at which it was signed, and a book has no other.
+#[test]
+#[should_panic(expected = "it has taken effect")]
+fn known_issue_a_statement_that_has_waited_through_an_outage_of_hours_has_no_effect() {
+    let mut night = Night::new(ONE);
+    night.tick(&[1.0]);
+    night.suspend(0, 600);
+    night.minute += 300;
+    night.append(Vec::new());
+    assert!(night.book.suspension(SensorId(0), night.now()).is_none(), "it has taken effect");
+}

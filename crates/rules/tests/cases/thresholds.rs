@@ -60,3 +60,28 @@ fn rules_that_differ_only_in_a_direction_or_one_gauges_threshold_have_other_cond
     let conditions = keys.map(|keys| Log::new(&format!("{TWO}; {keys}")).watch.rule().condition());
     assert_eq!(std::collections::BTreeSet::from(conditions).len(), keys.len());
 }
+
+#[test]
+fn a_rule_that_can_never_alert_loads_and_is_named_with_its_cause() {
+    let valley = tidewatch_proof::Valley::with([1; 32], 4, 2, |file| {
+        file.sensors[0].kinds = vec!["level".parse().unwrap()];
+    });
+    let roster = valley.unwrap().roster;
+    let check = |text: &str| tidewatch_rules::Rules::from_toml(text, &roster).unwrap().check_use(&roster);
+    for (keys, cause) in [
+        ("kind = 'level'; above = 30000", "from -90 to 6000"),
+        ("kind = 'level'; above = 12; valid = [-1, 12]", "from -1 to 12"),
+        ("kind = 'level'; below = -1; valid = [-1, 12]", "from -1 to 12"),
+        ("kind = 'level'; take = 'rise'; window = '1h'; above = 13; valid = [-1, 12]", "from -1 to 12"),
+        ("kind = 'rain'; above = 3; gauges = { gauge-0 = 0 }", "to measure rain"),
+        ("kind = 'rain'; above = 3; agree = 2", "by the roster 1 do"),
+    ] {
+        assert!(check(&one_rule(keys)).unwrap_err().to_string().contains(cause), "{keys}");
+    }
+    assert!(check("sender = 'a@b'\nrule = []").is_err());
+    for keys in
+        [LEVEL, RISE, "kind = 'rain'; take = 'sum'; window = '1h'; above = 3000", "kind = 'level'; below = 0"]
+    {
+        assert_eq!(check(&one_rule(keys)), Ok(()), "{keys}");
+    }
+}

@@ -1,7 +1,7 @@
 //! Readings that are not in the log.
 
-use tidewatch_proof::{LogTime, Payload};
-use tidewatch_rules::Answer;
+use tidewatch_proof::{LogTime, Payload, SensorId};
+use tidewatch_rules::{Answer, Digest};
 
 use crate::log::{LEVEL, Log, RISE, SUM, reading};
 
@@ -58,4 +58,24 @@ fn a_flood_under_a_clock_that_goes_wrong_in_an_outage_is_unknown_until_it_is_sav
     assert_eq!(high(&log, 1_005, &[(5, "level=4")]), None);
     assert_eq!(log.watch.state(LogTime::NONE).answer, Answer::Unknown);
     assert_eq!(log.at_minute(1_010).minutes(&[(5, 4.0)]), "!");
+}
+
+#[test]
+fn a_digest_gives_the_figure_that_all_its_readings_would_and_counts_none_twice() {
+    let (mut log, mut digest, mut held, mut all) =
+        (Log::with_period(1, SUM), Digest::default(), Vec::new(), Vec::new());
+    log.live(0, &[(0, 5.0)]);
+    for minute in 1..=100 {
+        let Payload::Reading(row) = reading(0, 60 * minute, "rain=0.7") else { unreachable!() };
+        // A node passes an old one on again.
+        held.splice(..0, all.get(all.len().wrapping_sub(9)).cloned());
+        held.push(row.clone());
+        all.push(row);
+        let (now, surplus) = (log.time(60 * minute), held.len().saturating_sub(4));
+        let found = log.watch.high_after(&digest, &Vec::from_iter(&held), now).map(|it| it.1);
+        assert_eq!(found, log.watch.high_among(&Vec::from_iter(&all), now).map(|it| it.1), "{minute}");
+        assert_eq!(found.is_some(), minute > 35, "{minute}");
+        log.watch.digest(&mut digest, SensorId(0), &Vec::from_iter(&held[..surplus]), now);
+        held.drain(..surplus);
+    }
 }

@@ -3,6 +3,7 @@
 use tidewatch_proof::Valley;
 use tidewatch_rules::{Alert, Answer, Record, Rule, Rules, Watch};
 
+use crate::common::answer_on_trust;
 use crate::world::Clock::{Coarse, MonthAhead, Right, SetBack, SetRight, Wild};
 use crate::world::{Event, Logger, Terms, Truth, world};
 use crate::{LOGGERS, seeds};
@@ -81,7 +82,7 @@ fn a_watch_that_takes_over_is_never_clear_in_a_flood() {
                     watch.take_over(told);
                 }
                 take(&mut watch, index, event);
-                let (holds, answer) = (truth.take(&terms, event), watch.state(event.time(0)).answer);
+                let (holds, answer) = (truth.take(&terms, event), answer_on_trust(&watch, event.time(0)));
                 let least = if reach_ms > 0 && name.starts_with("Right, Once") {
                     Answer::Alert
                 } else {
@@ -110,5 +111,5 @@ fn the_layout_of_a_snapshot_is_as_it_was() {
         }
     }
     let digest = snapshots.iter().fold(0u64, |sum, byte| sum.wrapping_mul(31).wrapping_add(u64::from(*byte)));
-    assert_eq!(digest, 3_177_693_372_743_977_195);
+    assert_eq!(digest, 6_160_539_569_279_574_898);
 }

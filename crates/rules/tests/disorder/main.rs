@@ -3,6 +3,8 @@
 //! `TIDEWATCH_WORLDS=2000 cargo test -p tidewatch-rules --test disorder -- --nocapture` searches 72,000 worlds, from the
 //! seed in `TIDEWATCH_FIRST_WORLD`.
 
+#[path = "../common/mod.rs"]
+mod common;
 mod followers;
 mod world;
 
@@ -129,7 +131,7 @@ fn search_at_any_pace(clock: Clock, is_periodic: bool) {
             check(!(is_exact && holds && is_told && is_raised), index, "two alerts for one flood");
             is_told = holds && (is_told || is_raised);
             stands = alerts.last().map_or(stands, |it| !it.is_all_clear());
-            answer = watch.state(last.time(5)).answer;
+            answer = common::answer_on_trust(&watch, last.time(5));
             check(!holds || answer != Clear, index, "clear in a flood");
             check(!holds || stands || alerts.is_empty(), index, "an all-clear in a flood");
             check(answer != Alert || stands, index, "an alert with no document");

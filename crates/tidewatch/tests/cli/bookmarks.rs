@@ -207,3 +207,22 @@ fn the_bookmark_of_the_release_opens_whole() {
     }
     expect_receipts("alerts/tidewatch-3dde5310-1-ford-high.xml");
 }
+
+/// Its cache is of the earlier rules, so the follower reads the log again, and loses nothing.
+#[test]
+fn the_bookmark_and_cache_of_48088cfe_open_and_its_documents_are_not_called_false() {
+    let mut site = unpack(&RELEASED.replace("c020446c", "48088cfe"));
+    (0..4).for_each(|node| _ = site.run(&format!("accept-move --config node-{node}/node.toml"), ""));
+    site.start_all();
+    let mut follower = site.spawn(FOLLOW);
+    for place in 3..=4 {
+        follower.wait_for(&format!("-{}-ford-high:", site.index(place)));
+    }
+    wait_for_answer(&site, "ford-high --state state", ALERT, "");
+    for place in [0, 1, 2, 3, 4] {
+        let file = format!("alerts/tidewatch-898aa5d8-{}-ford-high.xml", site.index(place));
+        assert_eq!(site.output(&format!("verify --rules rules.toml {file}"), "").status.code(), Some(3));
+    }
+    site.submit(0, "level=2");
+    expect_document(&site, &mut follower, "ford-high", 6);
+}

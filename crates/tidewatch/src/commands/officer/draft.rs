@@ -170,7 +170,9 @@ impl Draft {
                 Statement::Resumption { gauge: find_gauge(roster, gauge)?, reason: reasoned.reason.clone() }
             }
             Self::Propose { file, reasoned } => {
-                let Rules { text, .. } = load_rules(file, roster)?;
+                let rules = load_rules(file, roster)?;
+                rules.check_use(roster).with_context(|| format!("{} was not proposed", file.display()))?;
+                let text = rules.text;
                 ensure!(
                     minutes.book.rules().is_none_or(|(old, _)| *old != text),
                     "those rules are in force already"
@@ -203,7 +205,8 @@ impl Correct {
 fn approval(minutes: &Minutes, index: u64, is_read: bool) -> anyhow::Result<Statement> {
     let proposal = minutes.proposal(index)?;
     if let Statement::Rules { text, .. } = &proposal.statement {
-        Rules::from_toml(text, &minutes.roster).context("no follower could run those rules")?;
+        let rules = Rules::from_toml(text, &minutes.roster).context("no follower could run those rules")?;
+        rules.check_use(&minutes.roster).context("those rules were not approved")?;
     }
     if !is_read {
         ensure!(

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewatch_client::{Http, SealCache};
 use tidewatch_follower::cap::Received;
@@ -156,7 +157,8 @@ fn a_file_of_rules_heeds_the_suspension_of_an_officer_who_is_enrolled_later_thro
 
     enact(&site, "revoke ann");
     say(&site, "bob", "resume gauge-0 --reason back");
-    site.submit(0, "level=1");
+    // The follower that began at the end cannot know that its first reading follows no gap.
+    _ = [(); 2].map(|()| site.submit(0, "level=1"));
     expect(&site, &names, CLEAR, "");
     expect_on_the_page(&site, 1, "clear");
     assert_eq!(documents(&site, "light", 2), documents(&site, "whole", 2));
@@ -447,4 +449,26 @@ fn a_page_whose_file_lacks_a_rule_of_the_log_is_not_clear() {
     assert_eq!(doubted["rules"][0]["answer"], "unknown");
     site.write("own.toml", &site.read("next.toml"));
     expect_on_the_page(&site, 0, "alert");
+}
+
+#[test]
+fn rules_that_can_never_alert_are_not_proposed() {
+    let site = staffed();
+    site.write("next.toml", "sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'level'\nabove = 30000\n");
+    let said = site.fail("officer propose next.toml --reason why --key ann.key", "");
+    assert!(said.contains("rule `r` can never alert") && said.contains("check its unit"), "{said}");
+}
+
+/// The first rounds afterwards have the log time from before, from which the suspension would count.
+#[test]
+fn a_suspension_that_is_given_as_an_outage_ends_counts_from_then() {
+    let mut site = staffed();
+    say(&site, "ann", "note before");
+    (2..4).for_each(|node| site.node(node).signal(Signal::STOP));
+    thread::sleep(Duration::from_secs(30));
+    (2..4).for_each(|node| site.node(node).signal(Signal::CONT));
+    let back = jiff::Timestamp::now();
+    let said = say(&site, "ann", "suspend gauge-0 --for 20s --reason why");
+    let logged: jiff::Timestamp = said["logged"].as_str().unwrap().parse().unwrap();
+    assert!(back.as_second() - logged.as_second() <= 15, "{said}");
 }

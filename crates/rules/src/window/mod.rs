@@ -1,10 +1,13 @@
 //! Values by time, in buckets, so that a figure costs the same however fast a gauge reports.
 
+mod past;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub(crate) use self::past::Past;
 use crate::rule::{PATIENCE_MS, Terms};
 use crate::{Millionths, Rule, SLACK_MS, Take, Vote};
 
@@ -12,7 +15,7 @@ use crate::{Millionths, Rule, SLACK_MS, Take, Vote};
 pub(crate) const BUCKETS: usize = 60;
 
 /// One reading.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Sample {
     pub(crate) value: i64,
     pub(crate) index: u64,
@@ -91,6 +94,15 @@ impl Series {
         bucket
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Its buckets that begin by this date.
+    pub(crate) fn until(&self, date: i64) -> Self {
+        Self(Arc::new(self.0.iter().take_while(|it| it.first.at <= date).cloned().collect()))
+    }
+
     /// Keeps one bucket from before `start`.
     pub(crate) fn forget_before(&mut self, start: i64) {
         let count = self.0.partition_point(|it| it.last.at < start).saturating_sub(1);
@@ -102,9 +114,12 @@ impl Series {
         Arc::make_mut(&mut self.0).drain(..count);
     }
 
-    /// Drops the bucket that is furthest from both times, if there are more than `room`.
-    pub(crate) fn keep_near(&mut self, times: [i64; 2], room: usize) {
-        let distance = |place: &usize| times.map(|at| self.0[*place].last.at.abs_diff(at)).into_iter().min();
+    /// Drops the bucket that is furthest from a date and furthest behind the `fronts`, if there are more than `room`.
+    pub(crate) fn keep_near(&mut self, date: i64, fronts: [i64; 2], room: usize) {
+        let distance = |place: &usize| {
+            let at = self.0[*place].first.at;
+            fronts.iter().filter_map(|front| u64::try_from(front - at).ok()).fold(at.abs_diff(date), u64::min)
+        };
         if self.0.len() > room
             && let Some(furthest) = (0..self.0.len()).max_by_key(distance)
         {
@@ -266,7 +281,7 @@ impl Window<'_> {
 
 /// Makes room for one more. Up to a window's size it doubles, since the gaps that small steps leave in the heap come to half
 /// as much again. Beyond that, doubling would leave half of a large rule's memory unused.
-pub(crate) fn grow<T>(items: &mut VecDeque<T>) -> &mut VecDeque<T> {
+fn grow<T>(items: &mut VecDeque<T>) -> &mut VecDeque<T> {
     if items.len() == items.capacity() {
         let doubled = (items.len() + 1).next_power_of_two() - items.len();
         items.reserve_exact(if items.len() < BUCKETS { doubled } else { 1 + items.len() / 32 });

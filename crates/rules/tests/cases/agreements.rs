@@ -1,0 +1,41 @@
+//! Gauges whose backlogs are logged one after another.
+
+use std::ops::Range;
+
+use crate::log::*;
+
+const TWO_OF_THREE: &str =
+    "gauges = { gauge-0 = 0, gauge-1 = 1, gauge-2 = 2 }; agree = 2; kind = 'level'; above = 3";
+
+/// The documents of three gauges that are high in these minutes, whose minutes 10 to 19 wait for an outage to end.
+fn documents(floods: [Range<u64>; 3]) -> String {
+    let (mut log, mut alerts) = (Log::new(TWO_OF_THREE), Vec::new());
+    let live =
+        |minutes: Range<u64>| minutes.flat_map(|minute| [0, 1, 2].map(|gauge| (minute, gauge, minute)));
+    let backlog = [0, 1, 2].into_iter().flat_map(|gauge| (10..20).map(move |minute| (20, gauge, minute)));
+    for (logged, gauge, minute) in live(0..10).chain(backlog).chain(live(21..40)) {
+        let level = if floods[gauge as usize].contains(&minute) { "level=5" } else { "level=1" };
+        alerts.extend(log.append(log.time(60 * logged), &reading(gauge, 60 * minute, level)));
+    }
+    alerts.iter().map(|it| if it.is_all_clear() { 'o' } else { '!' }).collect()
+}
+
+#[test]
+fn gauges_agree_on_a_flood_that_has_passed_if_its_dates_overlap() {
+    assert_eq!(documents([12..15, 13..16, 12..16]), "!o");
+    assert_eq!(documents([12..15, 0..0, 14..16]), "!o");
+    assert_eq!(documents([11..13, 14..16, 17..19]), "");
+}
+
+#[test]
+fn an_all_clear_is_void_if_another_gauge_had_risen_before_it() {
+    assert_eq!(documents([5..16, 5..30, 12..30]), "!o");
+    assert_eq!(documents([5..12, 5..30, 16..30]), "!o!o");
+}
+
+/// A gauge that is high now counts whatever the other's dates, since those may be wrong.
+#[test]
+#[should_panic(expected = "they have agreed")]
+fn known_issue_a_flood_in_a_backlog_agrees_with_no_later_one() {
+    assert_eq!(documents([17..30, 11..13, 0..0]), "", "they have agreed");
+}

@@ -1,0 +1,16 @@
+# After an outage, late rows gave `clear`, floods were hidden, and calm rivers raised alerts
+
+An independent test of `48088cfe` found each on four real nodes, with every clock right. The first rounds after an outage carry the log time from before it. [The decision](../decisions/log-time-is-a-range.md) has the options and the figures.
+
+| What showed | The cause | The fix |
+|---|---|---|
+| A late low row gave `clear` and an all-clear at 5 m | The flood looked dated ahead, and the outage counted as the time for which its clock had been right again | A date stands until log time has moved on twice and still falls short |
+| A flood just after a suspension raised nothing, and an older row then gave `clear` | Its log time was in the suspension, and a hidden row left no trace of its date | It waits for the next log time, and no earlier row shows the gauge low |
+| With `--unsealed`, a suspension never ended in an outage | It went by the last log time | It goes by the present |
+| A blackout made a rise of a slow river, and one cloudburst of two showers | The step was taken for a jump of the clock, and closed up | Such an alert waits until log time shows a jump |
+| Nodes listed an older, lower level for some seconds | A date was taken for wrong before any mark had dated its round | Until then the latest such reading is shown if it is higher |
+| A suspension that was given just after an outage had already run out. We found this by reading | It counts from its log time | The command waits for log time to catch up |
+
+The tests are the oracle's `no_outage_or_suspension_opens_a_gate_in_a_flood_or_hides_one`, `a_blackout_makes_no_rise_…`, `a_suspension_ends_for_unsealed_readings_…`, `a_higher_level_is_shown_at_once_…` and `a_suspension_that_is_given_as_an_outage_ends_…`.
+
+The rules' version is 8, so followers read the recent log again once, and `verify` checks only the receipts of earlier documents. A clock that jumps ahead in a cloudburst can have its alert one reading later.
