@@ -11,13 +11,18 @@ mod held;
 mod light;
 mod paging;
 mod prover;
+mod sounding;
 mod view;
 mod whole;
 
 use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
+use futures_util::stream::BoxStream;
 use tidewatch_proof::{Cursor, Entry, Extract, Head, NodeId, Round, Seal, SensorId, Steps};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -70,6 +75,8 @@ pub struct Follower {
     reader: Reader,
     view: View,
     feed: Feed,
+    /// What stands in for a first proof.
+    soundings: Option<Mutex<BoxStream<'static, u64>>>,
     _vigil: JoinSet<()>,
 }
 
@@ -100,7 +107,13 @@ impl Follower {
     }
 
     fn with(feed: Feed, reader: Reader, view: View) -> Self {
-        Self { _vigil: JoinSet::from_iter([reader.clone().keep_vigil()]), feed, reader, view }
+        Self {
+            _vigil: JoinSet::from_iter([reader.clone().keep_vigil()]),
+            feed,
+            reader,
+            view,
+            soundings: None,
+        }
     }
 
     /// Goes on from what an earlier follower [held](Self::held), and from its [cursor](Self::cursor) if that fits.
@@ -125,11 +138,17 @@ impl Follower {
     /// Takes word that the sealed log has this size, and so reads that far without waiting for a proof.
     #[must_use]
     pub fn knowing_size(mut self, size: u64) -> Self {
-        match &mut self.feed {
-            Feed::Whole(whole) => whole.know_size(size),
-            Feed::Light(light) => light.know_size(size),
-        }
+        self.feed.know_size(size);
         self
+    }
+
+    /// Has it read as far as the nodes that answer have sealed, if no first proof comes. Its view stays stale meanwhile.
+    ///
+    /// That is for alerts, which must not wait for a quorum. A liar may then choose the log's end for a follower that starts
+    /// there, or show a log that a restore has undone.
+    #[must_use]
+    pub fn reading_without_a_quorum(self) -> Self {
+        Self { soundings: Some(sounding::sizes(self.reader.clone()).into()), ..self }
     }
 
     /// A sealed head that covers all entries so far, and that the log must pass through.
@@ -203,12 +222,15 @@ impl Follower {
             if let Some(event) = self.view.news(view.map(|_| ())) {
                 return event;
             }
-            let event = match &mut self.feed {
-                _ if matches!(view, Err(Stale::Forked(_))) => std::future::pending().await,
-                Feed::Whole(whole) => whole.step().await,
-                Feed::Light(light) => {
-                    timeout(view.unwrap_or(Duration::MAX), light.step()).await.ok().flatten()
+            self.soundings.take_if(|_| self.feed.look(|it| it.proofs.proved_at().is_some()));
+            let sounding = self.soundings.as_mut().and_then(|it| it.get_mut().ok()).map(StreamExt::next);
+            let event = tokio::select! {
+                biased;
+                Some(Some(size)) = OptionFuture::from(sounding) => {
+                    self.feed.know_size(size);
+                    None
                 }
+                event = self.feed.step(view) => event,
             };
             if let Some(event) = event {
                 return event;
@@ -220,6 +242,21 @@ impl Follower {
 }
 
 impl Feed {
+    async fn step(&mut self, view: Result<Duration, Stale>) -> Option<Event> {
+        match self {
+            _ if matches!(view, Err(Stale::Forked(_))) => std::future::pending().await,
+            Self::Whole(whole) => whole.step().await,
+            Self::Light(light) => timeout(view.unwrap_or(Duration::MAX), light.step()).await.ok().flatten(),
+        }
+    }
+
+    fn know_size(&mut self, size: u64) {
+        match self {
+            Self::Whole(whole) => whole.know_size(size),
+            Self::Light(light) => light.know_size(size),
+        }
+    }
+
     fn look<T>(&self, look: impl FnOnce(&Standing) -> T) -> T {
         match self {
             Self::Whole(whole) => whole.look(look),

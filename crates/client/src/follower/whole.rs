@@ -114,9 +114,12 @@ impl Whole {
     }
 
     pub(super) fn know_size(&mut self, size: u64) {
-        self.newest = Some(Head { round: 0, size, root: [0; _] });
-        self.sealed_size = size;
-        self.ask(Duration::ZERO);
+        self.newest = self.newest.max(Some(Head { round: 0, size, root: [0; _] }));
+        self.sealed_size = self.sealed_size.max(size);
+        self.next = self.next.or(Some(size));
+        if self.source.request == Request::None {
+            self.ask(Duration::ZERO);
+        }
     }
 
     pub(super) fn hurry(&mut self) {

@@ -1,7 +1,7 @@
 //! What officers have decided, as of the follower's place in the log.
 //!
 //! Their entries come with all the others, and the bookmark keeps the book. It is read again from their histories only if the
-//! follower begins late, or its bookmark lies past a change of officers that its book lacks. The head never waits for that.
+//! follower begins late, or its bookmark lies past a change of officers that its book lacks. The head waits for that.
 
 use std::time::Duration;
 
@@ -51,6 +51,11 @@ impl Desk {
         self.doubted_at.is_some_and(|then| self.epoch == 0 || then.elapsed() > DOUBT_MAX)
     }
 
+    /// For how long it has been read again, unless that is done.
+    pub(super) fn doubted_for(&self) -> Option<Duration> {
+        self.doubted_at.map(|then| then.elapsed())
+    }
+
     /// Takes the roster under which the entries from `next` on will be read.
     pub(super) fn follow(&mut self, roster: &Roster, next: u64, reader: impl FnOnce() -> Reader) {
         let epoch = roster.params().epoch;
@@ -63,7 +68,7 @@ impl Desk {
             None => self.epoch == 0 && next > 0 && roster.sensor_at(id, next - 1).is_some(),
         };
         if !roster.officers().any(is_news) {
-            self.epoch = epoch;
+            (self.epoch, self.doubted_at) = (epoch, None);
             return;
         }
         self.doubted_at.get_or_insert_with(Instant::now);

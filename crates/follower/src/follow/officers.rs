@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewatch_client::{FollowOptions, Follower, ReadError, Reader};
 use tidewatch_proof::{Book, Roster, SensorId, Steps, Update};
@@ -13,9 +14,13 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::desk::Kept;
+use super::outputs::Outputs;
 use super::watches::{Behind, Watches};
 use super::{Following, Notify, STATES_APART};
 use crate::dating::Dater;
+
+/// How long a flood may wait for statements that may have suspended its gauge.
+const BOOK_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// The only sensors that a follower reads, and how closely it sees log time move. `None` is the whole log.
 pub(super) type Scope = Option<(BTreeSet<SensorId>, Steps)>;
@@ -35,6 +40,12 @@ pub(super) fn follower(reader: Reader, options: FollowOptions, scope: &Scope) ->
         Some((sensors, steps)) => Follower::light(reader, options, sensors).in_steps(*steps),
         None => Follower::new(reader, options),
     }
+}
+
+/// The one that reads the log's head.
+pub(super) fn head(outputs: &Outputs, reader: Reader, options: FollowOptions, scope: &Scope) -> Follower {
+    let follower = follower(reader, options, scope);
+    if outputs.has_rules { follower.reading_without_a_quorum() } else { follower }
 }
 
 /// Rules that this release cannot run leave it with none, since the last ones might say `clear` where other followers do not.
@@ -71,6 +82,13 @@ impl Following {
         behind.into_iter().for_each(|behind| self.start_rebuilds(behind, next));
     }
 
+    /// Whether new entries must wait for the officers' earlier statements. Rules that can run without those do so in the end,
+    /// since a false alert is better than none. With no rules, all that is passed over would be lost.
+    pub(super) fn awaits_book(&self) -> bool {
+        let has_none = self.outputs.wordings().present.is_none();
+        self.desk.doubted_for().is_some_and(|it| it < BOOK_WAIT_MAX || has_none)
+    }
+
     pub(super) fn wanted_scope(&self, roster: &Roster) -> Scope {
         scope(self.given.as_ref(), self.outputs.wordings().present.as_ref(), roster)
     }
@@ -82,7 +100,7 @@ impl Following {
         if let Some(next) = self.bookmark.next.filter(|_| scope != self.scope) {
             let options = FollowOptions { from: Some(next), stale_after: self.stale_after };
             let reader = self.outputs.reader.asking_first(self.follower.node());
-            self.follower = follower(reader, options, &scope).resuming(self.follower.held(), None);
+            self.follower = head(&self.outputs, reader, options, &scope).resuming(self.follower.held(), None);
             (self.scope, self.dater) = (scope, Some(Dater::new(next)));
             self.waiting.clear();
             self.proved.bridge();

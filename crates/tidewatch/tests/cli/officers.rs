@@ -1,6 +1,7 @@
 //! Officers' statements on a running valley.
 
 mod gates;
+mod late_starts;
 mod old_history;
 mod proofs;
 mod shift;

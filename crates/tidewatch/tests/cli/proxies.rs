@@ -6,8 +6,8 @@ use std::process::Command;
 use crate::gauges::logged;
 use crate::harness::{Program, Site, eventually};
 
-/// Puts the roster's URLs behind a proxy that listens with these `options`.
-fn start_proxy(site: &Site, scheme: &str, options: &str) -> Program {
+/// Puts the roster's URLs behind a proxy that listens with these `options`, and has these further `directives`.
+pub(crate) fn start_proxy(site: &Site, scheme: &str, options: &str, directives: &str) -> Program {
     let address = tidewatch_node::free_addresses(1).expect("a free port")[0];
     let (mut roster, mut places) = (site.read("roster.toml"), String::new());
     for node in 0..site.nodes.len() {
@@ -20,7 +20,7 @@ fn start_proxy(site: &Site, scheme: &str, options: &str) -> Program {
         ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|it| format!("{it}_temp_path temp;"));
     let config = format!(
         "daemon off; master_process off; pid pid; events {{}} http {{ access_log off; {}
-         server {{ listen {address} {options}; ssl_certificate tls.pem; ssl_certificate_key tls.key; {places} }} }}",
+         server {{ listen {address} {options}; {directives} {places} }} }}",
         folders.concat()
     );
     site.write("nginx.conf", &config);
@@ -34,7 +34,7 @@ fn start_proxy(site: &Site, scheme: &str, options: &str) -> Program {
 fn clients_work_through(scheme: &str, options: &str) {
     let mut site = Site::with_certificates();
     site.start_all();
-    let _proxy = start_proxy(&site, scheme, options);
+    let _proxy = start_proxy(&site, scheme, options, "ssl_certificate tls.pem; ssl_certificate_key tls.key;");
     let mut follower = site.spawn("follow --ca ca.pem --node 0");
     let roster = tidewatch_proof::Roster::load(&site.path("roster.toml")).expect("a sound roster");
     let mut curl = Command::new("curl");

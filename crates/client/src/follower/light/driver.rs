@@ -68,7 +68,7 @@ impl Driver {
     }
 
     pub(in crate::follower) fn know_size(&mut self, size: u64) {
-        self.light.owed = size;
+        self.light.owed = self.light.owed.max(size);
     }
 
     pub(in crate::follower) fn draw_soon(&mut self) {
