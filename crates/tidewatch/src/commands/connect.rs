@@ -60,6 +60,13 @@ impl Connect {
         Arc::new(newest)
     }
 
+    /// A reader that has asked for any later roster. Look names up only in that one, since a name can pass to another gauge.
+    pub(crate) async fn current_reader(&self) -> anyhow::Result<Reader> {
+        let reader = self.reader(self.roster()?, None)?;
+        super::roster::ask_around(&reader).await?;
+        Ok(reader)
+    }
+
     /// The node asked for, or else the nearest to `km`, or else any.
     pub(crate) fn home(&self, roster: &Roster, km: Option<f64>) -> anyhow::Result<NodeId> {
         let nodes = roster.nodes();

@@ -88,7 +88,7 @@ impl Question {
     /// A name that is no gauge's may be that of a rule, in any version that the log has had. Those rules are returned too.
     async fn with_gauges_of_rules(mut self) -> anyhow::Result<(Self, Vec<Rule>)> {
         let is_gauge = |roster: &Roster, name: &String| {
-            roster.gauges().any(|(id, it)| it.name == *name || id.to_string() == *name)
+            roster.gauges().any(|(id, it)| it.name == *name || name.parse() == Ok(id.0))
         };
         let roster = self.connect.roster()?;
         if self.gauges.iter().all(|name| is_gauge(&roster, name)) {
@@ -111,12 +111,12 @@ impl Question {
         let is_named = |id: &SensorId| {
             self.gauges
                 .iter()
-                .any(|it| *it == id.to_string() || roster.sensor(*id).is_some_and(|gauge| gauge.name == *it))
+                .any(|it| it.parse() == Ok(id.0) || roster.sensor(*id).is_some_and(|gauge| gauge.name == *it))
         };
         let more = BTreeSet::from_iter(
             rules.iter().flat_map(|it| it.gauges.keys().copied()).filter(|id| !is_named(id)),
         );
-        self.gauges.extend(more.iter().map(SensorId::to_string));
+        self.gauges.extend(more.iter().map(|id| format!("+{id}")));
         rules.sort_by_cached_key(Rule::condition);
         rules.dedup_by_key(|it| it.condition());
         Ok((self, rules))

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use clap::builder::ArgPredicate;
 use tidewatch_client::{Answered, Keep, Reader};
 use tidewatch_follower::series::Layout;
-use tidewatch_proof::{Roster, SensorId, SpanClock, TimeSpan};
+use tidewatch_proof::{SensorId, SpanClock, TimeSpan};
 
 use self::moment::Moment;
 use self::report::{Format, Report};
@@ -99,10 +99,10 @@ impl Args {
                 report.corrections = statements.read(&reader.roster(), u64::MAX).0.corrections().clone();
             }
             let mut out = BufWriter::with_capacity(1 << 16, io::stdout());
-            report.write(&mut out, format, self.crest)?;
-            out.flush()?;
+            // A reader that has had enough must still learn that the answer may be old.
+            let written = report.write(&mut out, format, self.crest).and_then(|()| out.flush());
             exit_unless_current(is_current);
-            Ok(())
+            Ok(written?)
         })
     }
 }
@@ -116,10 +116,9 @@ impl Question {
     }
 
     async fn connect(&self) -> anyhow::Result<(Reader, Vec<SensorId>)> {
-        let find = |roster: &Roster| self.gauges.iter().map(|gauge| find_gauge(roster, gauge)).collect();
-        let (roster, sensors): (_, Vec<_>) = self.connect.find(self.connect.roster()?, find).await?;
-        let reader = self.connect.reader(roster, None)?;
-        crate::commands::roster::ask_around(&reader).await?;
+        let reader = self.connect.current_reader().await?;
+        let sensors = self.gauges.iter().map(|gauge| find_gauge(&reader.roster(), gauge));
+        let sensors = sensors.collect::<anyhow::Result<_>>()?;
         Ok((reader, sensors))
     }
 

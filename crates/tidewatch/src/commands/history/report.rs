@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tidewatch_follower::export::{Logged, timestamp};
 use tidewatch_proof::{
     Correction, Corrections, Crest, Decision, Evidence, History, Measurement, Payload, Roster, SpanClock,
-    Stretch, TimeSpan,
+    Stretch, TimeSpan, epoch_of,
 };
 
 use super::acts::Acts;
@@ -87,6 +87,7 @@ impl Report {
             }
             Format::Csv => write_csv(out, histories.flat_map(rows)).map(|()| warn(self.summary())),
             Format::Json => {
+                self.lack().into_iter().for_each(warn);
                 writeln!(out, "{}", self.json(histories.map(|it| self.gauge_json(it, &rows(it))).collect()))
             }
         }
@@ -160,19 +161,23 @@ impl Report {
         self.evidence.span.clock == SpanClock::Gauge && skips && !self.is_whole
     }
 
-    /// Evidence that lacks an officer's entries must not pass for that of a span in which nobody acted.
     fn officers(&self) -> Option<String> {
-        let is_lacking = self.is_current.is_none()
-            && self
-                .roster
-                .officers()
-                .any(|id| self.roster.sensor_at(id, self.evidence.as_of.index).is_some());
-        let lack = || {
-            is_lacking.then(|| {
-                "It LACKS officers' statements, so it shows none of their acts or corrections.".into()
-            })
+        self.acts.as_ref().map(|it| it.text(&self.roster)).or_else(|| self.lack())
+    }
+
+    /// Evidence that lacks an officer's entries must not pass for that of a span in which nobody acted. Nor must evidence
+    /// that lacks a change of the roster, which may have enrolled one.
+    fn lack(&self) -> Option<String> {
+        let (as_of, roster) = (&self.evidence.as_of, &self.roster);
+        let has_officers = roster.officers().any(|id| roster.sensor_at(id, as_of.index).is_some());
+        let lacks_changes = as_of.entry.mark().is_some_and(|it| epoch_of(it.round) > roster.params().epoch);
+        let what = if has_officers {
+            "officers' statements"
+        } else {
+            "changes of the roster, and any officers' statements"
         };
-        self.acts.as_ref().map(|it| it.text(&self.roster)).or_else(lack)
+        (self.is_current.is_none() && self.acts.is_none() && (has_officers || lacks_changes))
+            .then(|| format!("It LACKS {what}, so it shows none of their acts or corrections."))
     }
 
     /// Those that may concern the span.

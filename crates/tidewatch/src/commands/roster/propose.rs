@@ -353,7 +353,12 @@ fn find_node(roster: &Roster, file: &RosterFile, name: &str) -> anyhow::Result<u
     choose("node", name, named, file.nodes.iter().position(|node| Some(node.keys) == keys))
 }
 
-/// Stations are often named by numbers, so a name comes before an id. The change's words show both.
+/// Stations are often named by numbers, and a change cannot always be taken back.
 fn choose(what: &str, name: &str, named: Option<usize>, numbered: Option<usize>) -> anyhow::Result<usize> {
+    if let Some(other) = named.filter(|_| numbered.is_some() && named != numbered) {
+        bail!(
+            "{name} is the id of one {what} and the name of another: write +{name} for the first, or +{other} for the second"
+        );
+    }
     named.or(numbered).with_context(|| format!("the roster has no {what} {}", redact::quoted(name)))
 }

@@ -266,3 +266,40 @@ fn an_alert_of_a_later_epoch_is_borne_out_by_evidence_and_is_not_called_false_wi
     let alone = site.output(&format!("verify --offline --roster first.toml gate/{alert}"), "");
     assert_eq!(alone.status.code(), Some(3), "{alone:?}");
 }
+
+#[test]
+fn evidence_that_is_stripped_of_the_change_which_enrolled_its_officers_says_so() {
+    let site = pilot();
+    site.write("first.toml", &site.read("roster.toml"));
+    super::enrol(&site, &["ann", "bob"]);
+    site.submit(1, "level=4.2");
+    decide(&site, "correct gauge-1 --since 1h --reject");
+    let mut evidence: Value = serde_json::from_str(&site.run("evidence gauge-1", "")).unwrap();
+    evidence["histories"].as_array_mut().unwrap().truncate(1);
+    evidence["changes"] = json!([]);
+    site.write("cut.json", &evidence.to_string());
+    for form in ["", " --json"] {
+        let said = site.output(&format!("verify --offline --roster first.toml cut.json{form}"), "");
+        assert!(String::from_utf8_lossy(&[said.stdout, said.stderr].concat()).contains("It LACKS"), "{form}");
+    }
+}
+
+#[test]
+fn a_name_means_its_present_gauge_and_a_number_never_means_two() {
+    let site = staffed();
+    adopt(&site, &level(2, 3));
+    site.write("old.toml", &site.read("roster.toml"));
+    enact(&site, "set-gauge gauge-1 --name 2");
+    enact(&site, "set-gauge gauge-3 --name gauge-1");
+    for (gauge, level) in [(1, "level=1.125"), (2, "level=2.125"), (3, "level=3.125")] {
+        site.submit(gauge, level);
+    }
+    for (place, words) in ["history gauge-1", "tail --once --sensor gauge-1"].into_iter().enumerate() {
+        site.write(&format!("{place}.toml"), &site.read("old.toml"));
+        let said = site.run(&format!("{words} --roster {place}.toml"), "");
+        assert!(said.contains("3.125") && !said.contains("1.125"), "{words}: {said}");
+    }
+    site.run("evidence r --out night.json", "");
+    assert!(site.run("verify night.json", "").contains("2.125"));
+    assert!(site.fail("roster revoke 2", "").contains("+2 for the first, or +1 for the second"));
+}
