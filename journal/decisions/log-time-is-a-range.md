@@ -8,16 +8,22 @@ Independent tests of `48088cfe` found a dozen wrong answers of the rules with ev
 
 `crates/rules/tests/oracle` has one gauge, an officer and a valley. Outages last up to 600 periods, which is up to five days, and up to three rounds afterwards keep the old time. Loggers miss rows, send the present first, reverse backlogs, repeat them and drown. Clocks are right, set right or drifting. Its model keeps every row with its true times.
 
-Before any fix it found every sort of fault that the testers had. These are 10,000 worlds that nothing was tuned on, from the seed 5,000,000 for `48088cfe`:
+Before any fix it found every sort of fault that the testers had. These are the 20,000 worlds from the seed 7,000,000, run once on each engine after the last change:
 
-| Worlds with | `48088cfe` |
-|---|--:|
-| `clear` in a flood | 8 |
-| An all-clear in a flood | 201 |
-| A flood with no alert | 1,347 |
-| A silence with no alert | 404 |
-| `clear` under a rule on silence, with no reading since a suspension | 1,312 |
-| A false alert | 32 |
+| | `48088cfe` | Now |
+|---|--:|--:|
+| Worlds with `clear` in a flood | 24 | **1** |
+| Worlds with an all-clear in a flood | 423 | **1**, the same |
+| Floods with no alert, under a right clock | 3,084 of 34,647 | 0 of 34,687 |
+| Worlds with a silence that had no alert | 704 | 0 |
+| Worlds with `clear` under a rule on silence, and no reading since a suspension | 2,556 | 0 |
+| Worlds with a false alert | 67 | 3 |
+| Calm answers that are `clear`, with honest loggers and right clocks, of 9,864,596 | 95.013% | **95.007%** |
+
+The worlds put floods at the ends of outages and suspensions on purpose, so these are no rates for a real valley. We have not traced the 542 calm answers that were lost. They came with the last changes, of which one widens windows.
+In the one world, a clock that was 29 s behind is set right in the last seconds of an outage. No log time shows that step, and a window of 40 s loses its foot. It has an expected failure. The false alerts that we traced in other runs were late rows of rain that are summed with the live ones between them.
+
+The older search of wrong clocks, `tests/disorder`, had no `clear` in a flood in 39,600 worlds from the seed 6,000,000, with either engine. The program that once found it in 172 worlds was never committed, so the oracle's drifting clocks stand in for it.
 
 ## What could give the upper bound
 

@@ -134,3 +134,12 @@ fn a_clock_that_jumps_ahead_in_a_cloudburst_puts_its_alert_off_by_one_reading_at
     let mut log = Log::with_period(1, SUM);
     assert_eq!(log.live(0, &[(0, 20.0)]) + &log.live(600, &[(601, 20.0)]), ".!");
 }
+
+/// Nothing says when its reading was due, and the step may be a jump of its clock in a cloudburst.
+#[test]
+#[should_panic(expected = "a false alert")]
+fn known_issue_a_blackout_raises_no_alert_at_a_gauge_with_no_period() {
+    let mut log = Log::new(SUM);
+    log.live(0, &[(0, 20.0)]);
+    assert_eq!(log.append(log.time(20), &reading(0, 60 * 600, "rain=20")), [], "a false alert");
+}

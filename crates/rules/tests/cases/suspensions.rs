@@ -260,3 +260,14 @@ fn known_issue_a_statement_that_has_waited_through_an_outage_of_hours_has_no_eff
     night.append(Vec::new());
     assert!(night.book.suspension(SensorId(0), night.now()).is_none(), "it has taken effect");
 }
+
+#[test]
+fn a_new_era_ends_a_suspension_for_the_readings_that_are_dated_in_it_too() {
+    let mut night = Night::new(ONE);
+    night.minute = 600;
+    night.suspend(0, 600);
+    let time = LogTime::new(1, night.now().seconds().unwrap() - 120).unwrap();
+    let entries = vec![Entry::new(&reading(0, 60 * 601, "level=9"), [0; 64]).unwrap()];
+    let stretch = Stretch { from: night.log.last().unwrap().end(), entries, time, dated: (0, None) };
+    assert_eq!(stretch.run(&mut night.watches[0], 0).len(), 1);
+}

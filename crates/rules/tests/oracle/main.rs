@@ -165,6 +165,15 @@ fn no_outage_or_suspension_opens_a_gate_in_a_flood_or_hides_one() {
     assert!(tally.floods > 0 && tally.calm[0] > 3 * (tally.calm[1] + tally.calm[2]), "{tally:?}");
 }
 
+/// A clock that was 29 s behind is set right in the last seconds of an outage, where no log time shows its delay.
+#[test]
+#[should_panic(expected = "clear in a flood")]
+fn known_issue_a_clock_that_steps_forward_as_an_outage_ends_cuts_no_window_short() {
+    let (world, mut faults) = (World::new(7_015_783), Faults::default());
+    follow(7_015_783, &world, watch(&world, &rosters(1)), &mut faults, &mut Tally::default());
+    faults.assert_none();
+}
+
 #[test]
 fn a_rule_over_4000_gauges_answers_as_a_rule_over_one() {
     let (rosters, mut faults) = ([rosters(1), rosters(4_000)], Faults::default());
