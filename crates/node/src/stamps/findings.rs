@@ -20,6 +20,8 @@ pub(super) struct Findings {
     pub(super) outer: Vec<Outer>,
     pub(super) machine: Option<Hash>,
     pub(super) boot: Option<Hash>,
+    /// Whether the runtime folder, which is in no snapshot, still has this folder's stamp.
+    pub(super) is_witnessed: bool,
 }
 
 /// A file that is there, in the place of an outer stamp. A power cut may have torn what it says.
@@ -96,7 +98,7 @@ impl Findings {
         if differ(stamp.birth, self.birth) {
             return Some(Doubt::Copy);
         }
-        let anchor = stamp.anchor.as_ref().filter(|it| it.lasts || !self.is_rebooted())?;
+        let anchor = stamp.anchor.as_ref().filter(|it| it.lasts || !self.has_new_boot())?;
         let is_held = self.outer.iter().any(|outer| outer.kind >= anchor.kind);
         (!is_held).then(|| Doubt::Adrift(OsStr::from_bytes(&anchor.path).into()))
     }
@@ -108,9 +110,14 @@ impl Findings {
         self.stamp.as_ref().filter(is_same)?.adrift
     }
 
-    /// Whether the machine may have been put back since the node last got past its fence. A journal that has lost both
-    /// its stamps cannot show otherwise.
+    /// Whether the machine may have been put back since the node last got past its fence. A container has its host's boot,
+    /// so only the runtime folder shows that it is the same one. A folder with no anchor has not been stamped there.
     pub(super) fn is_rebooted(&self) -> bool {
+        self.has_new_boot() || !self.is_witnessed && self.stamp.as_ref().is_some_and(|it| it.anchor.is_some())
+    }
+
+    /// A journal that has lost both its stamps cannot show that the boot is the same.
+    fn has_new_boot(&self) -> bool {
         self.stamp.as_ref().map_or(self.journal.life > 0, |stamp| stamp.boot != self.boot)
     }
 

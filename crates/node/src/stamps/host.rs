@@ -1,8 +1,9 @@
 //! What the stamps need of the machine: who it is, and the places outside the data folder.
 
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{env, io};
@@ -65,8 +66,9 @@ impl Host {
         let cache = named("CACHE_DIRECTORY").or_else(|| {
             Some(named("XDG_CACHE_HOME").or_else(|| Some(env::home_dir()?.join(".cache")))?.join("tidewatch"))
         });
-        let runtime =
-            named("RUNTIME_DIRECTORY").or_else(|| Some(named("XDG_RUNTIME_DIR")?.join("tidewatch")));
+        let runtime = named("RUNTIME_DIRECTORY")
+            .or_else(|| Some(named("XDG_RUNTIME_DIR")?.join("tidewatch")))
+            .or_else(in_shared_memory);
         // An id in memory or in an image's layer may be new at every boot.
         let has_lasting_id = !is_on(MACHINE_ID.as_ref(), &[TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC]);
         let machine =
@@ -158,6 +160,14 @@ impl Files for RealFiles {
     fn lasts(&self, folder: &Path) -> bool {
         !is_on(folder, &[TMPFS_MAGIC, RAMFS_MAGIC])
     }
+}
+
+/// A runtime folder for a user that has been given none, as in most containers. Anybody may have taken its name.
+fn in_shared_memory() -> Option<PathBuf> {
+    let user = nix::unistd::geteuid().as_raw();
+    let folder = PathBuf::from(format!("/dev/shm/tidewatch-node-{user}"));
+    _ = DirBuilder::new().mode(0o700).create(&folder);
+    fs::symlink_metadata(&folder).is_ok_and(|it| it.is_dir() && it.uid() == user).then_some(folder)
 }
 
 fn is_on(path: &Path, file_systems: &[FsType]) -> bool {

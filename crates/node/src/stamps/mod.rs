@@ -43,7 +43,7 @@ pub(crate) struct Stamps {
 
 /// The stamps of a life that has just begun.
 pub(crate) struct Life {
-    /// Whether the machine has been rebooted since the node last got past its fence.
+    /// Whether the machine has been rebooted, or the container made anew, since the node last got past its fence.
     pub(crate) is_rebooted: bool,
     host: Host,
     pair: Pair,
@@ -68,12 +68,17 @@ impl Stamps {
             let stamp = Place::read(&*place.open()?, &host.owner);
             Some(Outer { path: place.path, kind: place.kind, stamp })
         });
+        let outer = Vec::from_iter(outer);
+        let is_witness = |it: &Outer| {
+            it.kind == Kind::ByLineage && host.runtime.as_ref().is_some_and(|run| it.path.starts_with(run))
+        };
         let found = Findings {
+            is_witnessed: outer.iter().any(is_witness),
             stamp: pair.newer().cloned(),
             birth: pair.birth(),
             journal: Progress { life: store.life()?, batch: store.last_batch() },
             has_entries: store.frontier().size() > 0,
-            outer: outer.collect(),
+            outer,
             machine: host.machine,
             boot: host.boot,
         };
@@ -130,10 +135,8 @@ impl Stamps {
             // This is durable before the new stamps end the doubt.
             disown_journal(store, recovered)?;
         }
-        let boot = match is_rebooted {
-            true => last.as_ref().and_then(|it| it.boot).filter(|_| self.found.is_rebooted()),
-            false => self.host.boot,
-        };
+        // The stamp names this boot only once the node has got past its fence.
+        let boot = self.host.boot.filter(|_| !is_rebooted);
         let mut stamp = Stamp { boot, adrift, ..self.next_life(store)? };
         // A new lineage keeps the same snapshot from finding an anchor if it is put back again.
         if let Some(last) = last.filter(|_| !misses_anchor) {

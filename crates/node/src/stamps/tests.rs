@@ -300,6 +300,31 @@ fn a_reboot_counts_until_the_node_has_got_past_its_fence() {
     (0..2).for_each(|_| assert!(machine.start().unwrap().life.is_rebooted));
 }
 
+#[test]
+fn a_container_that_is_put_back_with_its_cache_counts_as_rebooted_though_its_host_was_not() {
+    let machine = Machine::used();
+    let snapshots = [DATA, KEY, CACHE].map(|folder| (folder, machine.disk(folder).snapshot()));
+    machine.vote();
+    snapshots.iter().for_each(|(folder, snapshot)| machine.put(folder, snapshot));
+    machine.empty(&[RUN]);
+    for _ in 0..2 {
+        let node = machine.start().unwrap();
+        assert!(node.is_lost || node.life.is_rebooted);
+    }
+    machine.vote();
+    assert!(!machine.start().unwrap().life.is_rebooted, "it has got past its fence");
+}
+
+#[test]
+fn a_new_container_counts_as_rebooted_until_its_node_has_got_past_its_fence() {
+    let machine = Machine::used();
+    machine.empty(&[RUN]);
+    for _ in 0..2 {
+        let node = machine.start().unwrap();
+        assert_eq!((node.is_lost, node.life.is_rebooted), (false, true));
+    }
+}
+
 /// The program of the first format wrote these. Its node voted in two lives, and the second ended with batch 17.
 #[test]
 fn stamps_of_the_first_format_still_tell_an_old_folder_from_the_last() {
