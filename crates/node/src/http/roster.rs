@@ -251,13 +251,13 @@ pub(crate) async fn check_peers_certificates(api: Arc<Api>) {
     }
 }
 
-/// Looks now and then at one peer that is not heard. If the nodes have changed since its roster, it may know none of them.
+/// Looks now and then at one peer that is not heard. If the nodes or their addresses have changed since its roster, it may reach none of them.
 /// A node that does not serve looks too, since its quorum may need that peer.
 pub(crate) async fn fetch_strays(api: Arc<Api>) {
     loop {
         sleep(STRAY_PAUSE_PER_NODE * api.roster().params().nodes as u32).await;
         let roster = api.roster();
-        if roster.params().seated_in > 1
+        if roster.params().epoch > 1
             && let Ok(status) = api.status().await
         {
             let nodes = (0..roster.nodes().len() as u16).map(NodeId);

@@ -283,6 +283,24 @@ fn sleepers_and_blank_disks_cross_many_edges_and_a_blackout_loses_nothing() {
     check_everywhere(&site, &receipts);
 }
 
+/// No datagram passes either way, as when all its peers have moved and it has been silent for long.
+#[test]
+fn peers_bring_a_node_that_reaches_none_of_them_up_to_date_though_no_node_was_replaced() {
+    let mut site = pilot();
+    site.nodes[3] = None;
+    enact(&site, "set-gauge 0 --period-s 60");
+    let (nowhere, mut stale) = (free_addresses(4).expect("free ports"), site.read("nodes.toml"));
+    for (node, address) in nowhere[..3].iter().enumerate() {
+        stale = stale.replace(&site.address(node).to_string(), &address.to_string());
+    }
+    site.write("stale.toml", &stale);
+    let config = site.read("node-3/node.toml").replace("nodes.toml", "stale.toml");
+    site.write("node-3/node.toml", &format!("udp = '{}'\n{config}", nowhere[3]));
+    site.start_node(3);
+    site.wait_for_status(3, |_| true);
+    eventually(|| "its second roster".into(), || (site.get(3, "/v1/roster")["epoch"] == 2).then_some(()));
+}
+
 #[test]
 fn every_node_is_replaced_at_once_by_newcomers_that_have_only_the_first_roster() {
     let mut site = pilot();
