@@ -5,7 +5,7 @@
 //! challenged in turn, and is kept if it answers. Nothing is stored: after a restart the peers are found again.
 //!
 //! So a node with a false address works with those that it can reach, and not with its like. Before a change of nodes, those
-//! of the next roster therefore [greet](Paths::greet) each other, and tell whom they have not heard.
+//! of the next roster therefore [greet](Paths::greet) each other, and tell who has not answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -57,12 +57,13 @@ struct Path {
     present: SocketAddr,
     /// The last other source, and until when it is left alone. Replays from elsewhere can only bring that forward.
     other: Option<(SocketAddr, Time)>,
-    heard_at: Option<Time>,
+    /// When it last echoed a challenge, which shows that the link works both ways.
+    echoed_at: Option<Time>,
 }
 
 impl Path {
     fn new(key: [u8; 32], listed: SocketAddr) -> Self {
-        Self { key, listed, present: listed, other: None, heard_at: None }
+        Self { key, listed, present: listed, other: None, echoed_at: None }
     }
 }
 
@@ -97,7 +98,7 @@ impl Paths {
         self.greet_at.clear();
     }
 
-    /// Greets the nodes of a staged roster, if that is due. Returns the ids there of those that have not been heard lately.
+    /// Greets the nodes of a staged roster, if that is due. Returns the ids there of those that have not answered lately.
     pub(crate) fn greet(
         &mut self,
         now: Time,
@@ -118,11 +119,12 @@ impl Paths {
             if path.listed != listed && directory.peers()[peer.index()].seat.is_none() {
                 *path = Path::new(path.key, listed);
             }
-            if path.heard_at.is_none_or(|at| at + pause * GREETINGS_MISSED_MAX < now) {
+            if path.echoed_at.is_none_or(|at| at + pause * GREETINGS_MISSED_MAX < now) {
                 unheard.push(NodeId(id));
             }
             if is_due {
                 self.note(peer, self.address(peer), ECHO, GREETING);
+                self.challenge(now, peer, self.address(peer));
             }
         }
         Some(unheard)
@@ -144,7 +146,6 @@ impl Paths {
 
     /// Takes a payload that `peer` once made. Returns whether it was a challenge or an echo, and so is not for the engine.
     pub(crate) fn receive(&mut self, now: Time, peer: NodeId, source: SocketAddr, payload: &[u8]) -> bool {
-        self.peers[peer.index()].heard_at = Some(now);
         match <[u8; NOTE_BYTES]>::try_from(payload) {
             Ok([ECHO, token @ ..]) if u128::from_le_bytes(token) == GREETING => {
                 self.note_source(now, peer, source, NOTE_BYTES);
@@ -174,15 +175,19 @@ impl Paths {
             (now.as_secs() / CHALLENGE_LIFE_S, self.peers[peer.index()]);
         let went_to =
             |address| (period.saturating_sub(1)..=period).any(|it| self.token(it, peer, address) == token);
-        if went_to(present) {
+        let (is_of_present, is_of_source) = (went_to(present), went_to(source));
+        if is_of_present || is_of_source {
+            self.peers[peer.index()].echoed_at = Some(now);
+        }
+        if is_of_present {
             if let Some(Move { to, .. }) = self.moves.remove(&peer) {
                 let rest = ALIAS_REST_MIN.max(ALIAS_REST * self.peers.len() as u32);
                 self.peers[peer.index()].other = Some((to, now + rest));
             }
-        } else if went_to(source) && is_same(source, listed) {
+        } else if is_of_source && is_same(source, listed) {
             self.peers[peer.index()].present = listed;
             self.moves.remove(&peer);
-        } else if went_to(source) {
+        } else if is_of_source {
             self.moves.entry(peer).or_insert(Move { to: source, challenges: 0, due: now }).to = source;
         }
     }
@@ -239,6 +244,7 @@ mod tests {
 
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
+    use tidewatch_proof::{Change, Successor};
 
     use super::*;
 
@@ -277,6 +283,31 @@ mod tests {
             }
         }
         echoes
+    }
+
+    /// It counted after any datagram, so the only relay between the two could be removed.
+    #[test]
+    fn a_greeted_peer_counts_only_if_its_link_works_both_ways() {
+        let roster = tidewatch_proof::Valley::new([1; 32], 4, 1)
+            .unwrap()
+            .with_authority(&[1; 32], 1, None)
+            .unwrap()
+            .roster;
+        let next = Successor::new(&roster, &Change::to(&roster).to_text().unwrap()).unwrap();
+        let mut directory = Directory::clone(roster.directory());
+        directory.stage(&next);
+        let mut paths = Paths::new([1; 32]);
+        paths.set_peers(roster.nodes().iter().map(|it| (it.keys.key, it.udp)));
+        let (now, own_key) = (Time::from_secs(9), roster.nodes()[0].keys.key);
+        paths.greet(now, &directory, next.terms.roster, &own_key);
+        for (peer, address, mut payload) in paths.step(now) {
+            paths.receive(now, peer, address, b"news of the river");
+            payload[0] = ECHO;
+            if peer != NodeId(2) {
+                paths.receive(now, peer, address, &payload);
+            }
+        }
+        assert_eq!(paths.greet(now, &directory, next.terms.roster, &own_key), Some(vec![NodeId(2)]));
     }
 
     #[test]
