@@ -48,7 +48,9 @@ impl UnwrittenStates {
         let (_turn, next) = (self.turn.lock(), || self.queue.lock().pop_front());
         while let Some((index, states)) = next() {
             let (volume, states) = (volumes.geometry.volume_of(index / PIECE_ENTRIES), states.to_vec());
-            let end = listed(volumes, volume).last().map_or(0, |(_, cell)| cell.offset + cell.bytes);
+            // After a crash the log passes marks again whose states the file has, and those keep their places.
+            let earlier = listed(volumes, volume).into_iter().take_while(|(listed, _)| *listed < index);
+            let end = earlier.last().map_or(0, |(_, cell)| cell.offset + cell.bytes);
             let bytes = (borsh::object_length(&states)? + CHECKSUM_BYTES) as u32;
             volumes.write_cells(cell(volume, end + HEADER_BYTES, bytes.into()), &[states])?;
             volumes.write_cells(cell(volume, end, HEADER_BYTES), &[(index, bytes)])?;

@@ -1,19 +1,23 @@
 //! One sensor's entries, and the past states that prove them.
 
+use tidewatch_disk::Disk;
 use tidewatch_proof::{Dated, Entry, LogTime, SensorId, StateProof};
 use tidewatch_protocol::Log;
 
 use super::model::{GEOMETRY, HISTORY, SENSORS, append, create_with, open, publish};
 use crate::geometry::Geometry;
-use crate::{MemoryDisk, Reader};
+use crate::{MemoryDisk, Reader, Store};
 
 fn logged(disk: &MemoryDisk) -> Reader {
-    let mut store = create_with(disk, Geometry { state_entries: 8, ..GEOMETRY }).unwrap();
+    log_history(&mut create_with(disk, Geometry { state_entries: 8, ..GEOMETRY }).unwrap())
+}
+
+fn log_history(store: &mut Store) -> Reader {
     let size = HISTORY.entries.iter().rposition(Entry::is_mark).unwrap() as u64 + 1;
     while let left @ 1.. = size - store.frontier().size() {
-        append(&mut store, left.min(300)).unwrap();
+        append(store, left.min(300)).unwrap();
     }
-    publish(&mut store).and_then(|()| store.begin_checkpoint()).unwrap();
+    publish(store).and_then(|()| store.begin_checkpoint()).unwrap();
     store.reader()
 }
 
@@ -46,6 +50,25 @@ fn loud_quiet_and_silent_sensors_get_all_their_entries_with_their_times() {
     for time in [1, 2, 77, 9999].map(LogTime::from_bits) {
         assert_eq!(reader.index_at(time), Ok((0..size).find(|&it| time_of(it) >= time).unwrap_or(size)));
     }
+}
+
+/// A crash can lose the log's end and spare the files of states, so the same marks are passed again.
+#[test]
+fn states_that_are_written_again_keep_their_order() {
+    let (once, twice) = (MemoryDisk::new(), MemoryDisk::new());
+    let fresh = logged(&once);
+    let mut store = create_with(&twice, Geometry { state_entries: 8, ..GEOMETRY }).unwrap();
+    for (name, size) in once.files().iter().filter(|(name, _)| name.ends_with(".states")) {
+        let mut bytes = vec![0; *size as usize];
+        once.create(name).unwrap().read_at(0, &mut bytes).unwrap();
+        twice.create(name).unwrap().write_at(0, &bytes).unwrap();
+    }
+    let again = log_history(&mut store);
+    for index in (0..fresh.size()).step_by(499) {
+        let before = |reader: &Reader| reader.anchor_before(index).map(|(at, _)| at);
+        assert_eq!(before(&again), before(&fresh));
+    }
+    assert!(twice.files() == once.files());
 }
 
 #[test]
