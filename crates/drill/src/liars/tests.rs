@@ -21,7 +21,7 @@ fn every_act() -> impl Iterator<Item = Act> {
     Act::KINDS
         .into_iter()
         .chain(Act::CONCERTED)
-        .chain([Act::Swallow])
+        .chain([Act::Swallow, Act::Abstain])
         .filter(|act| !matches!(act, Act::DropNonces | Act::FalseNonces))
 }
 

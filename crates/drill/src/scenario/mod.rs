@@ -36,6 +36,9 @@ pub struct Scenario {
     pub site_shares: Option<Vec<usize>>,
     /// The share of the nodes whose site the roster names, if not all.
     pub named_share: Option<f64>,
+    /// Whether the river runs from the first roster's last node to its first, so that it lists the sites against their order.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub listed_upstream: bool,
     /// How long the load lasts.
     pub seconds: f64,
     /// Fixes the keys, the load, the faults and every choice of nodes.
@@ -256,7 +259,8 @@ impl Scenario {
             file.lanes = self.lanes.unwrap_or(file.lanes);
             file.pace_ms = self.pace_ms.unwrap_or(file.pace_ms);
             for (site, node) in file.nodes.iter_mut().enumerate() {
-                (node.km, node.site) = (Valley::km(site, self.nodes), self.site_name(site));
+                let place = if self.listed_upstream { self.nodes - 1 - site } else { site };
+                (node.km, node.site) = (Valley::km(place, self.nodes), self.site_name(site));
             }
             edit(file);
         });

@@ -44,8 +44,9 @@ pub(super) fn queue_alarm(queue: &SharedQueue, roster: &Roster) -> String {
         Some(site) => site.to_owned(),
         None => format!("node {node}"),
     };
-    let mut names =
-        Vec::from_iter(queue.nodes.iter().filter(|it| it.index() < roster.nodes().len()).map(name));
+    let mut nodes = Vec::from_iter(queue.nodes.iter().filter(|it| it.index() < roster.nodes().len()));
+    nodes.sort_by_key(|&&node| sites.of(node));
+    let mut names = Vec::from_iter(nodes.into_iter().map(name));
     names.dedup();
     let sign = match queue.wait_ms {
         0 => String::new(),

@@ -30,6 +30,7 @@ impl Machine {
             {
                 cx.peers.voted(&certificate.aggregate().signers);
             }
+            cx.bottleneck.absences.signed(certificate.statement().topic(), &certificate.aggregate().signers);
             self.health.turnout.record(certificate.statement(), &certificate.aggregate().signers, cx.now);
         }
         let round = certificate.statement().topic().round();

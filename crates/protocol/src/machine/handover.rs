@@ -149,6 +149,7 @@ impl Machine {
         self.clock = clock.among_new_peers();
         self.cx.timers.inherit(&old.timers);
         self.cx.peers.inherit(&old.peers, seats, self.cx.now);
+        self.cx.bottleneck.absences.inherit(&old.bottleneck.absences, seats);
         self.cx.congestion = old.congestion;
         self.cx.wariness = old.wariness;
         self.cx.lossy = old.lossy;

@@ -2,13 +2,14 @@
 //!
 //! Whatever delays all [probes](crate::sync::probe) is this node's own link, or a slow spell. So a peer is *held up* only if
 //! its reply takes several times as long as the quickest just before it and just after. That counts once it is true of more
-//! than f nodes. One of those is correct, so liars cannot feign it, and no quorum can do without them all. Nodes that were
-//! silent in a stall count among them until they speak, since the quorum then has fewer to spare.
+//! than f nodes. One of those is correct, so liars cannot feign it, and no quorum can do without them all. Fewer will do
+//! while other nodes [cast no votes](crate::peers::absences), since the quorum then has fewer to spare.
 //!
 //! Each peer speaks for itself, and in a small valley [stamps](crate::peers::stamps) time the way to it far more often than
 //! probes do. In a large valley whose roster names sites, a *wide* survey asks a few members of each, and a site's first
 //! reply counts for all its nodes: a liar can answer late, but no sooner than the path allows.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 
@@ -16,6 +17,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewatch_proof::{NodeId, Params, Sites};
 
+use crate::peers::absences::Absences;
 use crate::tuning::*;
 use crate::{SharedQueue, Time};
 
@@ -25,8 +27,8 @@ pub(crate) struct Bottleneck {
     place_of: Vec<usize>,
     me: NodeId,
     faults: usize,
-    /// The nodes of the places that are absent.
-    absent: usize,
+    quorum: usize,
+    pub(crate) absences: Absences,
     /// When the latest wide surveys were sent, oldest first.
     surveys: Vec<Time>,
     /// When the probes were sent that have lately been answered, and their round trips.
@@ -52,8 +54,6 @@ struct Place {
     /// When it last sent anything, and its last long silence.
     heard_at: Time,
     silence: Range<Time>,
-    /// Whether it has been silent ever since a stall.
-    is_absent: bool,
     /// Whether more of its stamps are lost than a lossy link explains.
     loses_stamps: bool,
     /// Whether more of them were lost before that one than a lossy link explains.
@@ -104,7 +104,6 @@ impl Place {
 impl Bottleneck {
     pub(crate) fn new(params: &Params, sites: &Sites, me: NodeId) -> Self {
         let is_flat = sites.count() == 1 || params.nodes <= STAMPED_NODES_MAX;
-        let place_of = (0..params.nodes).map(|at| if is_flat { at } else { sites.of(NodeId(at as u16)) });
         let size = if is_flat { 1 } else { params.nodes };
         let places = (0..sites.count()).flat_map(|site| sites.members(site).chunks(size));
         let place = |members: &[_]| Place {
@@ -115,18 +114,23 @@ impl Bottleneck {
             unanswered: Vec::new(),
             heard_at: Time::ZERO,
             silence: Range::default(),
-            is_absent: false,
             loses_stamps: false,
             is_dropping: false,
             steady: None,
             is_lengthened: false,
         };
+        let places = Vec::from_iter(places.map(place));
+        let mut place_of = vec![0; params.nodes];
+        for (at, place) in places.iter().enumerate() {
+            place.members.iter().for_each(|node| place_of[node.index()] = at);
+        }
         Self {
-            places: places.map(place).collect(),
-            place_of: place_of.collect(),
+            places,
+            place_of,
             me,
             faults: params.faults(),
-            absent: 0,
+            quorum: params.quorum(),
+            absences: Absences::new(params.nodes),
             surveys: Vec::new(),
             replies: VecDeque::new(),
             found: SharedQueue::default(),
@@ -183,25 +187,20 @@ impl Bottleneck {
     pub(crate) fn heard(&mut self, peer: NodeId, now: Time) {
         let place = &mut self.places[self.place_of[peer.index()]];
         let last = std::mem::replace(&mut place.heard_at, now);
-        self.absent -= if std::mem::take(&mut place.is_absent) { place.members.len() } else { 0 };
         if now >= last + SHARED_QUEUE_MIN / 2 {
             place.silence = last..now;
         }
     }
 
-    /// Notes that the log has stalled, and which peers are alive.
-    pub(crate) fn stalled(&mut self, is_live: impl Fn(NodeId) -> bool) {
-        for place in
-            self.places.iter_mut().filter(|it| !it.is_absent && !it.members.iter().any(|&it| is_live(it)))
-        {
-            (place.is_absent, place.held) = (true, Time::ZERO);
-            self.absent += place.members.len();
-        }
-    }
-
-    /// How many nodes a quorum can do without. If too many are absent for any quorum, that says nothing of the others.
-    fn spare(&self) -> usize {
-        self.faults.checked_sub(self.absent).unwrap_or(self.faults)
+    /// Notes how long rounds wait for their seals, and how much longer the quorum takes to vote than its paths explain.
+    pub(crate) fn watch_quorum(&mut self, stall: Time, delay: Time, now: Time) {
+        let (home, since) = (self.place_of[self.me.index()], now.saturating_sub(JOINED_FOR + self.pause()));
+        let heard =
+            self.places.iter().enumerate().filter(|&(at, place)| at == home || place.heard_at > since);
+        // This runs at every step, and matters only in trouble.
+        let is_joined =
+            stall < JOINED_FOR || heard.map(|(_, place)| place.members.len()).sum::<usize>() >= self.quorum;
+        self.absences.watch(stall, delay, is_joined, now);
     }
 
     pub(crate) fn note_stamps(&mut self, peer: NodeId, are_lost: bool) {
@@ -255,19 +254,19 @@ impl Bottleneck {
         }
     }
 
-    /// The round trip that more than f nodes take, if so many are held up, and otherwise zero.
+    /// The round trip that the quorum has to wait for, if enough nodes are held up, and otherwise zero.
     pub(crate) fn round_trip(&self, now: Time) -> Time {
-        self.beyond_faults(now, |place| place.held)
+        self.beyond_spare(now, |place| place.held)
     }
 
-    /// How long more than f nodes have waited since the last queue that was found, if that is `queue_min` or more.
+    /// How long the quorum has had to wait since the last queue that was found, if that is `queue_min` or more.
     ///
     /// The wait may be a path that has turned longer. So each finding adds a part of it to the round trip with no queue,
     /// which the first quick reply takes back.
     pub(crate) fn find_queue(&mut self, queue_min: Time, now: Time) -> Option<Time> {
         let waited = |place: &Place| place.held.saturating_sub(place.least);
-        let wait = self
-            .beyond_faults(now, |it| if it.asked_at >= self.drained_at { waited(it) } else { Time::ZERO });
+        let wait =
+            self.beyond_spare(now, |it| if it.asked_at >= self.drained_at { waited(it) } else { Time::ZERO });
         (wait >= queue_min).then(|| {
             let beyond = self.held(now).filter(|place| !waited(place).is_zero());
             let nodes = beyond.flat_map(|place| place.members.iter().copied()).collect();
@@ -282,17 +281,17 @@ impl Bottleneck {
     }
 
     /// Whether so many peers tell of a queue that it must be true. They may stand on either side of it, so it has no known place.
-    pub(crate) fn believes(&mut self, queued_peers: usize, now: Time) -> bool {
-        let is_true = queued_peers > self.spare();
+    pub(crate) fn believes(&mut self, queued_peers: &[NodeId], now: Time) -> bool {
+        let is_true = self.needs_some_of(queued_peers);
         if is_true && now > self.found_at + THROTTLED_FOR {
             self.found = SharedQueue::default();
         }
         is_true
     }
 
-    /// Whether these peers, most of whose stamps are lost, are more than f.
+    /// Whether these peers, most of whose stamps are lost, are more than the quorum can spare.
     pub(crate) fn find_overflow(&mut self, nodes: Vec<NodeId>, now: Time) -> bool {
-        let is_found = nodes.len() > self.spare();
+        let is_found = self.needs_some_of(&nodes);
         if is_found && now > self.drained_at + SAMPLE_LIFE {
             (self.found, self.found_at) = (SharedQueue { wait_ms: 0, nodes }, now);
         }
@@ -309,10 +308,12 @@ impl Bottleneck {
         &self.found
     }
 
-    /// Whether what was last found has turned out to be a longer path, for more than f nodes.
+    /// Whether what was last found has turned out to be a longer path, for more than f nodes or for all that it held up.
     pub(crate) fn was_path(&self) -> bool {
         let places = self.places.iter().filter(|place| place.is_lengthened);
-        places.map(|place| place.members.len()).sum::<usize>() > self.spare()
+        let is_lengthened = |node: &NodeId| self.places[self.place_of[node.index()]].is_lengthened;
+        places.map(|place| place.members.len()).sum::<usize>() > self.faults
+            || self.found.wait_ms > 0 && self.found.nodes.iter().all(is_lengthened)
     }
 
     fn pause(&self) -> Time {
@@ -324,26 +325,45 @@ impl Bottleneck {
         self.places.iter().filter(move |place| !place.held.is_zero() && now < place.asked_at + life)
     }
 
-    /// The longest time that more than f nodes have, among those that are held up.
-    fn beyond_faults(&self, now: Time, time: impl Fn(&Place) -> Time) -> Time {
-        let mut times = Vec::from_iter(self.held(now).map(|place| (time(place), place.members.len())));
-        times.sort_unstable();
-        let mut nodes = 0;
-        let is_beyond = |&(_, more): &(Time, usize)| {
-            nodes += more;
-            nodes > self.spare()
+    /// The longest time that the quorum cannot avoid, among those of the places that are held up.
+    fn beyond_spare(&self, now: Time, time: impl Fn(&Place) -> Time) -> Time {
+        self.unavoidable(self.held(now).map(|place| (time(place), &place.members[..])).collect())
+    }
+
+    /// Whether the quorum has to wait for some of these nodes.
+    fn needs_some_of(&self, nodes: &[NodeId]) -> bool {
+        !nodes.is_empty() && self.unavoidable(vec![(Time::MAX, nodes)]) >= STAMPED_QUEUE_MIN
+    }
+
+    /// The longest time that every quorum takes, if these groups of nodes take these times.
+    fn unavoidable(&self, mut groups: Vec<(Time, &[NodeId])>) -> Time {
+        groups.sort_unstable_by_key(|&(time, _)| Reverse(time));
+        let Some(&(longest, _)) = groups.first() else { return Time::ZERO };
+        let beyond_faults = |mut nodes: usize, counts: &dyn Fn(NodeId) -> bool| {
+            let beyond = groups.iter().find(|(_, members)| {
+                nodes += members.iter().filter(|&&node| counts(node)).count();
+                nodes > self.faults
+            });
+            beyond.map_or(Time::ZERO, |&(time, _)| time)
         };
-        times.into_iter().rev().find(is_beyond).map_or(Time::ZERO, |(time, _)| time)
+        let absences = &self.absences;
+        let with_absent = beyond_faults(absences.count(), &|node| !absences.is_absent(node));
+        beyond_faults(0, &|_| true)
+            .max(with_absent.min(absences.credit_with_absent()))
+            .max(longest.min(absences.credit_of_one()))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;
+    use rand::seq::SliceRandom;
     use rand_chacha::ChaCha8Rng;
+    use tidewatch_proof::Signers;
 
     use super::*;
     use crate::context::Context;
+    use crate::wire::vote::{Stage, Topic};
 
     /// Node 0 of a valley, which makes a wide survey every two seconds.
     struct Surveyor {
@@ -356,9 +376,11 @@ mod tests {
     impl Surveyor {
         /// It has found each peer 20 ms away.
         fn new(nodes: usize, sites: usize) -> Self {
-            let params = Context::first_of(nodes, Time::ZERO).params;
-            let sites = Sites::numbered((0..nodes).map(|node| (node * sites / nodes) as u16));
-            let bottleneck = Bottleneck::new(&params, &sites, NodeId(0));
+            Self::among(&Sites::numbered((0..nodes).map(|node| (node * sites / nodes) as u16)), nodes)
+        }
+
+        fn among(sites: &Sites, nodes: usize) -> Self {
+            let bottleneck = Bottleneck::new(&Context::first_of(nodes, Time::ZERO).params, sites, NodeId(0));
             let mut surveyor =
                 Self { bottleneck, rng: ChaCha8Rng::seed_from_u64(1), now: Time::ZERO, is_carrier: |_| true };
             assert_eq!(surveyor.survey(|_| Some(20)), None);
@@ -398,17 +420,59 @@ mod tests {
         }
     }
 
+    /// The quorum of ten has been stuck, and has since voted so late without these nodes. The last three take 520 ms.
+    fn found_without(idle: &[u16], delay_ms: u64) -> Option<u128> {
+        let mut surveyor = Surveyor::new(10, 1);
+        surveyor.now += LIVE_FOR;
+        let (bottleneck, now) = (&mut surveyor.bottleneck, surveyor.now);
+        (1..10).for_each(|peer| bottleneck.heard(NodeId(peer), now));
+        bottleneck.watch_quorum(LIVE_FOR, Time::ZERO, now);
+        bottleneck.watch_quorum(Time::ZERO, Time::from_millis(delay_ms), now);
+        let voters = Signers::of(10, (0..10).filter(|node| !idle.contains(node)).map(NodeId));
+        for topic in [Topic::Slots(Stage::Echo, 1), Topic::Seal(1)].repeat(VOTES_OWED.into()) {
+            bottleneck.absences.signed(topic, &voters);
+        }
+        surveyor.survey(beyond(7, 520))
+    }
+
     #[test]
-    fn fewer_will_do_while_others_have_been_silent_since_a_stall() {
-        let found = |silent: u16, has_returned: bool| {
+    fn fewer_will_do_while_others_talk_and_cast_no_votes() {
+        assert_eq!([found_without(&[1], 800), found_without(&[], 800)], [Some(500), None]);
+    }
+
+    #[test]
+    fn liars_feign_no_queue_by_their_own_absence_nor_a_longer_one_than_the_votes_show() {
+        assert_eq!(found_without(&[7, 8, 9], 800), None);
+        assert_eq!([found_without(&[1], 200), found_without(&[1], 20)], [Some(200), None]);
+    }
+
+    #[test]
+    fn one_node_will_do_in_a_stall_unless_too_few_are_heard_for_a_quorum() {
+        let found = |heard: u16| {
             let mut surveyor = Surveyor::new(10, 1);
-            surveyor.bottleneck.stalled(|peer| !(1..=silent).contains(&peer.0));
-            if has_returned {
-                surveyor.bottleneck.heard(NodeId(1), surveyor.now);
-            }
-            surveyor.survey(beyond(7, 520))
+            surveyor.now += LIVE_FOR;
+            (1..=heard).for_each(|peer| surveyor.bottleneck.heard(NodeId(peer), surveyor.now));
+            surveyor.bottleneck.watch_quorum(LIVE_FOR, Time::ZERO, surveyor.now);
+            surveyor.survey(beyond(9, 1520))
         };
-        assert_eq!([found(1, false), found(1, true), found(4, false)], [Some(500), None, None]);
+        assert_eq!([found(6), found(5)], [Some(ROUND_WAIT.as_millis()), None]);
+    }
+
+    #[test]
+    fn the_queue_lies_before_the_nodes_that_are_held_up_in_any_order_of_the_roster() {
+        let mut rng = ChaCha8Rng::seed_from_u64(3);
+        for nodes in [10, 13, 48, 60, 90].repeat(4) {
+            let mut site_of = Vec::from_iter((0..nodes).map(|node| node % 2));
+            site_of.shuffle(&mut rng);
+            let far = Vec::from_iter((0..nodes).filter(|&node| site_of[node as usize] != site_of[0]));
+            let mut surveyor = Surveyor::among(&Sites::numbered(site_of), nodes.into());
+            // A survey asks only so many places.
+            for _ in 0..6 {
+                surveyor.survey(|peer| Some(if far.contains(&peer) { 520 + u64::from(peer) } else { 20 }));
+            }
+            let named = &surveyor.bottleneck.last_found().nodes;
+            assert!(!named.is_empty() && named.iter().all(|node| far.contains(&node.0)), "{named:?} {far:?}");
+        }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! Nothing here judges how well a peer behaves. Traffic passes over a peer only if it has taken no part
 //! in the rounds at all, or has been caught forging. Liars can therefore gain nothing by behaving for a while.
 
+pub(crate) mod absences;
 pub(crate) mod bottleneck;
 pub(crate) mod congestion;
 pub(crate) mod inflow;

@@ -102,9 +102,9 @@ impl Stamps {
         self.queued_until = Time::ZERO;
     }
 
-    /// How many peers tell of one.
-    pub(crate) fn queued_peers(&self, now: Time) -> usize {
-        self.heard(now).filter(|(it, _)| it.is_queued).count()
+    /// The peers that tell of one.
+    pub(crate) fn queued_peers(&self, now: Time) -> Vec<NodeId> {
+        self.heard(now).filter(|(it, _)| it.is_queued).map(|(_, peer)| peer).collect()
     }
 
     fn heard(&self, now: Time) -> impl Iterator<Item = (&Exchange, NodeId)> {

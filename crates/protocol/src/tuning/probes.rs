@@ -35,7 +35,7 @@ pub(crate) const DOUBT_MAX: Duration = Duration::from_secs(1);
 /// The least time from one survey of the whole panel to the next, since a survey adds to the queue that it measures.
 pub(crate) const SURVEY_EVERY: Duration = Duration::from_millis(500);
 
-// ---- Shared queues: `peers/stamps`, `peers/bottleneck`, `peers/throttle` ----
+// ---- Shared queues: `peers/stamps`, `peers/bottleneck`, `peers/absences`, `peers/throttle` ----
 
 /// A shorter wait, there and back, is no shared queue. The bursts of rounds cause as much on a link that has room.
 pub(crate) const SHARED_QUEUE_MIN: Duration = Duration::from_millis(150);
@@ -52,6 +52,16 @@ pub(crate) const STAMP_PAUSE: Duration = Duration::from_millis(40);
 /// A way that loses more of 64 stamps than the second of these overflows, if another way loses fewer than the first. The
 /// promises allow for 13.
 pub(crate) const STAMPS_LOST: [u32; 2] = [20, 35];
+
+/// A peer counts towards a quorum that could vote for this long after a datagram. It is less than a stall takes to count, so
+/// that a partition never passes for a quorum that is stuck.
+pub(crate) const JOINED_FOR: Duration = Duration::from_secs(2);
+
+/// A reading waits for about so many votes in turn, so a quorum whose every vote is late is as stuck as one that stalls for that long.
+pub(crate) const VOTES_IN_TURN: u32 = 3;
+
+/// The certificates of each kind that end a node's absence. A slow disk signs one now and then.
+pub(crate) const VOTES_OWED: u8 = 4;
 
 /// Each finding takes one of so many parts of a wait for the path's own delay. With fewer, a standing queue would soon pass
 /// for a long path.

@@ -8,6 +8,7 @@
 mod dice;
 mod lasting;
 mod storm;
+mod thin;
 mod trial;
 
 use std::cell::Cell;
@@ -39,7 +40,11 @@ pub fn running_seed() -> Option<u64> {
 impl Trial {
     /// The same seed always gives the same trial.
     pub fn draw(seed: u64, valleys: Valleys) -> Self {
-        if valleys.lasting { lasting::draw(seed) } else { storm::draw(seed, valleys) }
+        match valleys {
+            Valleys { lasting: true, .. } => lasting::draw(seed),
+            Valleys { thin: true, .. } => thin::draw(seed),
+            _ => storm::draw(seed, valleys),
+        }
     }
 }
 

@@ -44,6 +44,7 @@ pub(super) fn draw(seed: u64, valleys: Valleys) -> Trial {
         nodes: sites,
         site_shares: None,
         named_share: None,
+        listed_upstream: false,
         founders: valleys.resizing.then_some(nodes),
         seconds: dice.storm_s + FREEZE_LOAD_S,
         seed,

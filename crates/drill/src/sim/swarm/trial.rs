@@ -37,6 +37,8 @@ pub struct Valleys {
     pub sparse: bool,
     /// Nodes stand in sites of any sizes. Whole sites go dark, and liars often own whole ones.
     pub sited: bool,
+    /// The quorum comes to need a few nodes behind a thin backhaul, in place of a storm. The other choices then count for nothing.
+    pub thin: bool,
 }
 
 impl Trial {

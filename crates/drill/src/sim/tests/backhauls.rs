@@ -67,6 +67,35 @@ fn a_full_backhaul_does_not_stop_the_log_once_the_quorum_needs_the_few_nodes_bey
 }
 
 #[test]
+fn the_status_names_the_nodes_beyond_a_full_backhaul_though_the_roster_lists_them_upstream() {
+    let rest = "site_shares = [6, 4]\nlisted_upstream = true\nload = { sensors = 12, period_ms = 500 }
+        network = { sites = 2, backhaul_mbit = 0.3, backhaul_queue_ms = 1000 }";
+    let mut named = std::collections::BTreeSet::new();
+    let mut note = |scene: Scene| {
+        let queues = scene.statuses().filter(|(node, _)| node.0 < 6).filter_map(|(_, it)| it.shared_queue);
+        named.extend(queues.flat_map(|it| it.nodes).map(|node| node.0));
+    };
+    run(&scenario(10, 10, rest), &Options::default(), &mut note).unwrap();
+    assert_eq!(Vec::from_iter(named), [6, 7, 8, 9]);
+}
+
+/// One correct node is slow for a while, so that the quorum is stuck, and the liars feign a queue from first to last.
+#[test]
+fn liars_keep_no_valley_slow_that_has_once_been_stuck() {
+    for act in ["'drag'", "'drag', 'abstain', 'abstain'"] {
+        let rest = format!(
+            "load.sensors = 50\nnetwork.loss = 0.2\nliars = [{{ nodes = 'reach:0-0.3', act = [{act}] }}]
+            event = [{{ at = 2, do = 'slow-disk', nodes = 'reach:0.3-0.7', sync_ms = 5000, for = 5 }}]
+            expect = {{ excuse = [[0, 17]], p99_ms = 3000 }}"
+        );
+        for seed in 1..=2 {
+            let (report, throttled) = watched(&Scenario { seed, ..scenario(10, 40, &rest) });
+            assert!(report.passed && throttled > 0, "{throttled} {report}");
+        }
+    }
+}
+
+#[test]
 fn a_backhaul_that_cannot_carry_the_load_slows_the_log_and_does_not_stop_it() {
     let rest = "load.sensors = 2000\nnetwork = { loss = 0.15, sites = 4, backhaul_mbit = 3, backhaul_queue_ms = 1000 }";
     let (report, _) = watched(&scenario(20, 8, rest));

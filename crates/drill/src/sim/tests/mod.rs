@@ -169,6 +169,14 @@ fn the_first_lasting_troubles_leave_the_valley_quick() {
     assert_eq!((tally.seeds, &tally.failures), (8, &Default::default()));
 }
 
+#[test]
+fn the_first_thin_backhauls_stop_no_log_whatever_makes_other_nodes_useless() {
+    let valleys = Valleys { thin: true, ..Valleys::default() };
+    (0..5000).for_each(|seed| Trial::draw(seed, valleys).scenario.validate().unwrap());
+    let tally = swarm::hunt((0..10, valleys), 2, None, &|_, _| {}).unwrap();
+    assert_eq!((tally.seeds, &tally.failures), (10, &Default::default()));
+}
+
 /// The whole valley loses power, just as one node reaches each of its writes and syncs in turn. That
 /// node then loses power again, at one of the first writes and syncs of its recovery.
 #[test]

@@ -1,0 +1,44 @@
+# When does the quorum need the few nodes behind a full link?
+
+A valley slows down for a queue only if more than f nodes wait in it, since liars could claim as much. With fewer beyond the link, the others keep it full, which is harmless until the quorum needs those few.
+[The first cure](shared-queues.md#three-more-faults) counted nodes that were silent in a stall along with those that wait. An independent test then stopped ten real nodes for as long as it watched, with [one node that talked and did not vote](../bugs/bug-a-node-that-talks-and-does-not-vote-stops-a-thin-valley.md).
+
+## The options
+
+Only the last was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| Ask each node whether it is fit, as the roll call does | A liar says yes |
+| Count the votes that arrive, as the status does | With sites a node gets only its own site's, and a liar can send votes that come too late to help |
+| Believe one held-up node for as long as the quorum is slow | Liars that cast no votes make it slow at 20% loss. They could then stretch the timers, which makes it slower, without end |
+| Count every node that the last few certificates lack | The slowest correct nodes are in none. Liars that vote quickly could then feign a queue in a calm valley |
+| **Count non-voters only after the quorum has been stuck, and believe no longer a wait than its votes show** | |
+
+The quorum is *stuck* if a round has waited 3 s for its seal, or four rounds running have had their echoes 1 s late, while enough nodes for a quorum were heard. So a partition or a blackout does not count.
+No certificate then says who votes, so one held-up node is believed, for 600 ms at most. That is enough to end the repeats, and too little to keep a sound quorum stuck.
+Afterwards every node is absent until it has signed four certificates of slots and four seals. Absent and held-up nodes must be more than f together, so liars gain nothing by being both.
+
+## What it gains
+
+`sim --swarm --thin` puts up to f of 7 to 13 nodes behind 40 or 50 kbit/s for each node. Others then die, get slow disks, turn deaf, cast no votes, or sign no seals.
+
+| Simulated | Seeds in which a reading waited over 25 s |
+|---|---|
+| 48088cfe | at least 9 of the first 30, with waits of 32 s to beyond the fault's end |
+| Stuck only after 3 s with no seal, or by late echoes | 1 of 58, by 2 s |
+| **Also by the age of the oldest unsealed round, with late seals as evidence of a wait** | 0 of 100. The longest stall is at most 6 s in half of the seeds, and 13.8 s at worst |
+
+Our wrong guess was that a stuck quorum shows as a stall. Liars that echo and sign no seal let a seal through every second or two, while sixty rounds pile up and each echo is quick.
+
+| Ten real nodes, three of them behind 300 kbit/s, one run each | 48088cfe | Now |
+|---|---|---|
+| One other node's syncs take 60 s | no end in 100 s | stops for 9 s |
+| They take 2 s | the same | 8 s |
+| One dies, and the three were added upstream | no end in 100 s | 3 s, and a p99 of 1.25 s a minute later |
+
+## What it costs
+
+Nothing changes in a valley whose quorum is never stuck. In one that has been, a single slow or lying node can throttle it for 30 s. `liars_keep_no_valley_slow_that_has_once_been_stuck` holds such a valley to 3 s again, ten seconds after the trouble.
+
+The stop itself remains: 3 s to be sure, and then the queue must drain and the far nodes catch up. A liar that votes until the throttle has ended can bring it about again, as a node that dies and returns can.
