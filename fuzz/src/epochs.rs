@@ -184,7 +184,7 @@ pub(crate) fn change_seeds() -> Vec<Vec<u8>> {
         let staging = Staging { text, permit: HISTORY.valley.order(Purpose::Stage, terms).to_entry() };
         let [first, second] =
             [serde_json::to_vec(transition), serde_json::to_vec(&staging)].map(Result::unwrap_or_default);
-        [transition.text.as_str().into(), encode(transition), encode(&staging), first, second]
+        [transition.text.to_str().as_bytes().into(), encode(transition), encode(&staging), first, second]
     };
     HISTORY.transitions.iter().zip(&HISTORY.rosters).flat_map(forms).collect()
 }

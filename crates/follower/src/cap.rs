@@ -510,8 +510,8 @@ fn describe(roster: &Roster, rule: &Rule, alert: &Alert) -> String {
         }
     };
     let named = |(sensor, figure): &(SensorId, _)| {
-        let name =
-            roster.sensor_at(*sensor, alert.at.index).map_or(gauge_name(roster, *sensor), |it| &it.name);
+        let record = roster.sensor_at(*sensor, alert.at.index);
+        let name = record.as_ref().map_or(gauge_name(roster, *sensor), |it| &it.name);
         let own =
             if rule.shared_limits().is_none() { test(rule.limits(*sensor)) + " at " } else { String::new() };
         if is_silence { name.into() } else { format!("{own}{name} ({}{unit})", rule.signed(*figure)) }

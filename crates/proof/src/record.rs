@@ -62,7 +62,7 @@ pub struct SensorRecord {
 }
 
 /// Whether a sensor may write.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SensorStatus {
     /// The log takes what its key signs.

@@ -1,5 +1,6 @@
 //! Who is in a valley, and whether they signed something.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
@@ -47,13 +48,13 @@ impl Roster {
 
     /// Reads and checks a roster's file.
     pub fn load(path: &Path) -> Result<Self> {
-        Self::new(read(path)?)
+        Self::new(RosterFile::read(path)?)
     }
 
     /// Like [`Roster::load`], but checks the keys only if `memo` does not say that these very keys
     /// passed before. The memo must be as hard to tamper with as the roster itself.
     pub fn load_remembering(path: &Path, memo: &Path) -> Result<Self> {
-        let roster = Self::with_sound_keys(read(path)?)?;
+        let roster = Self::with_sound_keys(RosterFile::read(path)?)?;
         roster.file.check_first()?;
         if !fs::read_to_string(memo).is_ok_and(|text| text == roster.memo()) {
             roster.file.check_keys()?;
@@ -153,8 +154,13 @@ impl Roster {
 
     /// Writes the roster's TOML: its first edition, and the changes since.
     pub fn to_toml(&self) -> String {
-        let first = self.past.first.as_deref().unwrap_or(&self.file).clone();
-        RosterFile { changes: self.transitions().cloned().collect(), ..first }.to_toml()
+        self.toml_parts().collect()
+    }
+
+    /// The same in parts, which need not be in memory together.
+    pub fn toml_parts(&self) -> impl Iterator<Item = String> {
+        let first = self.past.first.as_deref().unwrap_or(&self.file).to_toml();
+        std::iter::once(first).chain(self.transitions().map(Transition::to_toml))
     }
 
     /// What marks and orders call it. For the first roster, that is the network's id.
@@ -287,16 +293,16 @@ impl Roster {
     }
 
     /// A sensor as it was when the entry at this index was logged, if it was enrolled by then.
-    pub fn sensor_at(&self, id: SensorId, index: u64) -> Option<&SensorRecord> {
+    pub fn sensor_at(&self, id: SensorId, index: u64) -> Option<Cow<'_, SensorRecord>> {
         let is_enrolled = self.past.epoch_at(index).is_none_or(|ended| id.index() < ended.params.sensors);
-        self.sensor_records(id).find(|(end, _)| is_enrolled && index < *end).map(|(_, record)| record)
+        let records = self.past.records_of(id, self.sensor(id).filter(|_| is_enrolled)?);
+        records.take_while(|(end, _)| index < *end).last().map(|(_, record)| record)
     }
 
     /// Each record that a sensor has had, with the index at which it ceased to hold. That of its newest is `u64::MAX`.
-    pub fn sensor_records(&self, id: SensorId) -> impl Iterator<Item = (u64, &SensorRecord)> {
-        let earlier =
-            self.past.records.range((id, 0)..=(id, u64::MAX)).map(|((_, end), record)| (*end, &**record));
-        earlier.chain(self.sensor(id).map(|record| (u64::MAX, record)))
+    pub fn sensor_records(&self, id: SensorId) -> impl Iterator<Item = (u64, Cow<'_, SensorRecord>)> {
+        let records = self.sensor(id).into_iter().flat_map(|present| self.past.records_of(id, present));
+        Vec::from_iter(records).into_iter().rev()
     }
 
     /// The node that has these keys.
@@ -406,13 +412,6 @@ impl fmt::Debug for Roster {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Roster").field("name", &self.name()).field("params", &self.params).finish()
     }
-}
-
-fn read(path: &Path) -> Result<RosterFile> {
-    let text = fs::read_to_string(path);
-    RosterFile::from_toml(
-        &text.map_err(|error| Error::Roster(format!("cannot read {}: {error}", path.display())))?,
-    )
 }
 
 impl Roster {

@@ -1,6 +1,9 @@
 //! A roster as it is written down, and what makes one sound.
 
 use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -12,6 +15,7 @@ use crate::{
 };
 
 const PACE_MS_MAX: u32 = 10_000;
+const CHANGE_HEADER: &str = "[[change]]\n";
 
 /// The contents of a roster's TOML file, not yet checked. [`Roster::new`](crate::Roster::new) checks them.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -72,6 +76,52 @@ impl RosterFile {
     /// Reads the TOML, and checks nothing more.
     pub fn from_toml(text: &str) -> Result<Self> {
         redact::from_toml(text).map_err(Error::Roster)
+    }
+
+    /// Reads a file, and checks nothing more.
+    pub fn read(path: &Path) -> Result<Self> {
+        let (file, changes) =
+            Self::read_keeping(path, |change, earlier| change.packed_after(earlier.iter()))?;
+        Ok(Self { changes, ..file })
+    }
+
+    /// Reads a file without its changes, and what `keep` makes of each of those, given what it made of the earlier ones.
+    ///
+    /// The changes may be far larger than the memory that a node has, so they are parsed one by one. Only a file that is unsound, or
+    /// not laid out as this program does it, is parsed whole.
+    pub fn read_keeping<T>(path: &Path, keep: impl Fn(Transition, &[T]) -> T) -> Result<(Self, Vec<T>)> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Part {
+            change: Vec<Transition>,
+        }
+        let add = |kept: &mut Vec<T>, changes: Vec<Transition>| {
+            changes.into_iter().for_each(|change| kept.push(keep(change, kept)));
+        };
+        let in_parts = || {
+            // A pipe could not be read again.
+            let file = path.is_file().then(|| File::open(path).ok())??;
+            let (mut lines, mut kept) = (BufReader::new(file), Vec::new());
+            let mut text = String::new();
+            let mut has_more = read_to_next_change(&mut lines, &mut text)?;
+            let file = Self::from_toml(&text).ok().filter(|file| file.changes.is_empty())?;
+            while has_more {
+                text.replace_range(.., CHANGE_HEADER);
+                has_more = read_to_next_change(&mut lines, &mut text)?;
+                add(&mut kept, toml::from_str::<Part>(&text).ok()?.change);
+            }
+            Some((file, kept))
+        };
+        in_parts().map_or_else(
+            || {
+                let unreadable = |error| Error::Roster(format!("cannot read {}: {error}", path.display()));
+                let (mut file, mut kept) =
+                    (Self::from_toml(&fs::read_to_string(path).map_err(unreadable)?)?, Vec::new());
+                add(&mut kept, std::mem::take(&mut file.changes));
+                Ok((file, kept))
+            },
+            Ok,
+        )
     }
 
     /// Writes the TOML.
@@ -231,6 +281,21 @@ fn first_protocol() -> u16 {
 
 fn is_first_protocol(protocol: &u16) -> bool {
     *protocol == first_protocol()
+}
+
+/// Adds the lines before the next change's header to `text`, and returns whether there was one. A cut within a string leaves
+/// that unclosed, so no part that parses has been cut wrongly.
+fn read_to_next_change(lines: &mut impl BufRead, text: &mut String) -> Option<bool> {
+    loop {
+        let start = text.len();
+        if lines.read_line(text).ok()? == 0 {
+            return Some(false);
+        }
+        if text[start..].trim_end() == CHANGE_HEADER.trim_end() {
+            text.truncate(start);
+            return Some(true);
+        }
+    }
 }
 
 fn within(what: &str, count: usize, min: usize, max: usize) -> Result<()> {

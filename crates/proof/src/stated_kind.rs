@@ -10,7 +10,7 @@ use crate::redact::quoted;
 use crate::{Error, Kind, Result};
 
 /// One of a gauge's kinds, written as `level`, or with a period of its own as `battery:3600`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct StatedKind {
     /// What is measured.

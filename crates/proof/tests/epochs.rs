@@ -3,6 +3,8 @@
 
 #[path = "epochs/false_changes.rs"]
 mod false_changes;
+#[path = "epochs/long_pasts.rs"]
+mod long_pasts;
 
 use std::path::Path;
 use std::{env, fs};

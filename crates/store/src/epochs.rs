@@ -31,7 +31,11 @@ impl Store {
     /// The changes of the roster that the folder holds, from the first on.
     pub fn transitions(&self) -> io::Result<Vec<Transition>> {
         let log = self.reader();
-        (1..).map_while(|epoch| read(log.files(), &transition_name(epoch)).transpose()).collect()
+        let mut all = Vec::new();
+        while let Some(next) = read::<Transition>(log.files(), &transition_name(all.len() as u32 + 1))? {
+            all.push(next.packed_after(all.iter()));
+        }
+        Ok(all)
     }
 
     /// All that a node needs of its disk across epochs. `runner` saves changes, and reads the log for learners.

@@ -105,7 +105,7 @@ impl Change {
 
     /// Reads a text, and checks nothing more.
     pub fn from_text(text: &ChangeText) -> Result<Self> {
-        redact::from_toml(text.as_str()).map_err(Error::Change)
+        redact::from_toml(&text.to_str()).map_err(Error::Change)
     }
 
     /// Its text, unless that is too long.

@@ -1,10 +1,12 @@
 //! A change's text, hashed as a tree, so that each part can be fetched from another peer and checked alone.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hex::FromHex;
 
+use super::packed::Packed;
 use crate::{Error, Hash, Head, NonceStep, NonceTree, Result, merkle};
 
 /// A text's first line may be this and a number. To earlier programs it is a comment, so they can still follow the change.
@@ -12,15 +14,27 @@ const EXPIRY: &str = "# expires_at = ";
 /// A restore's text begins with lines of these two kinds, in this order, which are comments for the same reason.
 const HEAD: &str = "# head = ";
 const NONCE: &str = "# nonce = ";
+/// A shorter text is never packed. It takes little more room than its closing does.
+const PACKED_BYTES_MIN: usize = 16 << 10;
 
 /// The text of a change, byte for byte as it was signed. Cheap to clone.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone)]
 pub struct ChangeText {
+    /// All of it, or if it is packed, the comments that it begins with.
     text: Arc<str>,
-    /// All its levels are kept, since any peer can ask for paths. An empty text has none.
+    packed: Option<Packed>,
+    /// All its levels are kept, since any peer can ask for paths. An empty text has none, and nor has a packed one.
     tree: Option<Arc<NonceTree>>,
     id: TextId,
 }
+
+impl PartialEq for ChangeText {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Eq for ChangeText {}
 
 /// What an order says of a text.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -48,17 +62,39 @@ impl ChangeText {
         }
         let tree = NonceTree::new(text.as_bytes().chunks(Self::PART_BYTES).map(merkle::leaf_hash).collect());
         let root = tree.as_ref().map_or_else(|| merkle::root(&[]), NonceTree::root);
-        Ok(Self { id: TextId { root, bytes: bytes as u32 }, text: text.into(), tree: tree.map(Arc::new) })
+        Ok(Self {
+            id: TextId { root, bytes: bytes as u32 },
+            text: text.into(),
+            packed: None,
+            tree: tree.map(Arc::new),
+        })
     }
 
     /// The text.
-    pub fn as_str(&self) -> &str {
-        &self.text
+    pub fn to_str(&self) -> Cow<'_, str> {
+        self.packed.as_ref().map_or(Cow::Borrowed(&self.text), |packed| packed.text().into())
+    }
+
+    /// The same text, compressed against these earlier ones.
+    pub(super) fn packed_after<'a>(self, earlier: impl DoubleEndedIterator<Item = &'a Self>) -> Self {
+        if self.packed.is_some() || self.text.len() < PACKED_BYTES_MIN {
+            return self;
+        }
+        let packed = Packed::new(&self.text, earlier.rev().find_map(|it| it.packed.as_ref()));
+        let comments =
+            String::from_iter(self.text.split_inclusive('\n').take_while(|it| it.starts_with('#')));
+        Self { text: comments.into(), packed: Some(packed), tree: None, id: self.id }
+    }
+
+    /// The same text, with its [parts](Self::part) at hand, if it has been [packed](crate::Transition::packed_after). That takes
+    /// some milliseconds for each megabyte.
+    pub fn unpacked(&self) -> Option<Self> {
+        Self::new(&self.packed.as_ref()?.text()).ok()
     }
 
     /// The same change, which may come into force only until this log time, in seconds since 1970.
     pub fn expiring_at(&self, seconds: u64) -> Result<Self> {
-        Self::new(&format!("{EXPIRY}{seconds}\n{}", self.text))
+        Self::new(&format!("{EXPIRY}{seconds}\n{}", self.to_str()))
     }
 
     /// That time, if it has one. Only nodes heed it, and a change that is in force verifies for ever.
@@ -76,7 +112,7 @@ impl ChangeText {
         let heads =
             heads.iter().map(|it| format!("{HEAD}{} {} {}\n", it.round, it.size, hex::encode(it.root)));
         let nonces = nonces.iter().map(|nonce| format!("{NONCE}{}\n", hex::encode(nonce)));
-        Self::new(&(String::from_iter(heads.chain(nonces)) + &self.text))
+        Self::new(&(String::from_iter(heads.chain(nonces)) + &self.to_str()))
     }
 
     /// The heads that a restore has given its epoch's last rounds. Each holds up to the round of the next. The last is the
@@ -104,7 +140,7 @@ impl ChangeText {
         self.id
     }
 
-    /// One part with its audit path, if there is such a part.
+    /// One part with its audit path, if there is such a part and the text is not packed.
     pub fn part(&self, index: usize) -> Option<(&[u8], Vec<Hash>)> {
         let bytes = self.text.as_bytes().chunks(Self::PART_BYTES).nth(index)?;
         let sibling = |(NonceStep::Left(hash) | NonceStep::Right(hash))| hash;
@@ -132,7 +168,7 @@ impl TextId {
 
 impl serde::Serialize for ChangeText {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&self.text)
+        serializer.serialize_str(&self.to_str())
     }
 }
 
@@ -145,7 +181,7 @@ impl<'de> serde::Deserialize<'de> for ChangeText {
 
 impl BorshSerialize for ChangeText {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        self.as_str().serialize(writer)
+        self.to_str().as_ref().serialize(writer)
     }
 }
 

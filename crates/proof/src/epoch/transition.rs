@@ -74,6 +74,18 @@ impl Closing {
 }
 
 impl Transition {
+    /// The same, in a form for keeping, which takes little room if its text repeats much of these earlier ones.
+    #[must_use]
+    pub fn packed_after<'a>(self, earlier: impl DoubleEndedIterator<Item = &'a Self>) -> Self {
+        Self { text: self.text.packed_after(earlier.map(|it| &it.text)), ..self }
+    }
+
+    /// What it adds to the end of a roster's file.
+    pub fn to_toml(&self) -> String {
+        let table = toml::to_string(&std::collections::BTreeMap::from([("change", [self])]));
+        format!("\n{}", table.expect("every field has a form in TOML"))
+    }
+
     /// Whether a head of the closed epoch is false on its face. It is of a log that a restore has given up, or retired keys
     /// have sealed it.
     pub(crate) fn rules_out(&self, head: &Head) -> bool {

@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 
 use crate::Decision;
 use crate::params::tagged;
-use crate::{Corrections, Dated, Hash, LogTime, Roster, SensorId, SensorRecord, Sheet, Statement};
+use crate::{Corrections, Dated, Hash, LogTime, Roster, SensorId, Sheet, Statement};
 
 /// A statement that is logged later than this after its date has no effect, so nobody can hold one back for a better day.
 const LATE_MS_MAX: u64 = 3_600_000;
@@ -166,7 +166,7 @@ impl Book {
     /// The proposals that an approval at this index and log time could put in force.
     pub fn proposals(&self, roster: &Roster, index: u64, now: LogTime) -> impl Iterator<Item = &Proposal> {
         self.proposals.iter().filter(move |it| {
-            let key_at = |index| roster.sensor_at(it.officer, index).and_then(SensorRecord::active_key);
+            let key_at = |index| roster.sensor_at(it.officer, index).and_then(|it| it.active_key());
             now.seconds_since(it.logged).is_some_and(|age| age <= PROPOSAL_SECONDS_MAX)
                 && key_at(it.index) == key_at(index)
         })

@@ -32,6 +32,8 @@ pub(super) struct Chain {
     supplied: BTreeMap<u32, Arc<Transition>>,
     end: Option<End>,
     saving: Option<Saving>,
+    /// The last old text that a peer has asked for.
+    unpacked: Option<ChangeText>,
 }
 
 /// What is known of the end of the roster's epoch.
@@ -107,6 +109,7 @@ impl Chain {
             supplied,
             end: None,
             saving: None,
+            unpacked: None,
         })
     }
 
@@ -188,7 +191,7 @@ impl Chain {
         if let Some(transition) = self.supplied.remove(&self.epoch()) {
             self.close(transition.closing.clone(), keys);
             if let Some(end) = self.end.as_mut().filter(|end| end.terms.text == transition.text.id()) {
-                end.text = Some(transition.text.clone());
+                end.text = transition.text.unpacked().or_else(|| Some(transition.text.clone()));
             }
         }
     }
@@ -246,6 +249,14 @@ impl Chain {
         true
     }
 
+    /// Has an old text's parts at hand, if those are asked for. Returns whether that was work.
+    pub(super) fn unpack(&mut self, subject: Subject) -> bool {
+        let Subject::Text { epoch, .. } = subject else { return false };
+        let text = self.roster.transition(epoch).map(|it| &it.text);
+        let unpacked = text.filter(|&it| Some(it) != self.unpacked.as_ref()).and_then(ChangeText::unpacked);
+        unpacked.map(|text| self.unpacked = Some(text)).is_some()
+    }
+
     /// A closing or a run of a text, for a peer.
     pub(super) fn serve(&self, subject: Subject) -> Option<Vec<u8>> {
         if let Subject::Text { first: Subject::STAGED, .. } = subject {
@@ -262,7 +273,7 @@ impl Chain {
                 .map(|end| (&end.closing, end.text.as_ref()))?,
         };
         let Subject::Text { first, .. } = subject else { return Some(encode(closing)) };
-        let text = text?;
+        let text = self.unpacked.as_ref().filter(|&it| Some(it) == text).or(text)?;
         Some(encode(&Vec::from_iter(
             (first as usize..).take(Subject::TEXT_PARTS).map_while(|index| text.part(index)),
         )))

@@ -198,7 +198,12 @@ impl Member {
                         self.end_read();
                     }
                 }
-                _ => self.uploads.answer(self.at_hand(subject)),
+                _ => {
+                    if self.chain.unpack(subject) {
+                        self.uploads.rest_until(post.now + UNPACKING_PAUSE);
+                    }
+                    self.uploads.answer(self.at_hand(subject));
+                }
             }
         }
         Ok(())

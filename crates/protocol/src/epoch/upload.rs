@@ -91,6 +91,11 @@ impl Uploads {
         self.taken.map(|request| request.subject)
     }
 
+    /// Takes no further request until then.
+    pub(super) fn rest_until(&mut self, at: Time) {
+        self.take_at = at;
+    }
+
     pub(super) fn is_reading(&self) -> bool {
         self.taken.is_some()
     }

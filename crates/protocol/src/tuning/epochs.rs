@@ -52,6 +52,10 @@ pub(crate) const UPLOAD_QUEUE_MAX: Duration = Duration::from_millis(4);
 /// An answer of up to this many parts is sent twice.
 pub(crate) const UPLOAD_DOUBLED_PARTS_MAX: usize = 4;
 
+/// The pause in uploads after an old change's text has been unpacked, so that peers who ask for several in turn get only a
+/// part of the processor.
+pub(crate) const UNPACKING_PAUSE: Duration = Duration::from_millis(100);
+
 /// The least time between two reads for uploads.
 pub(crate) const UPLOAD_PAUSE: Duration = Duration::from_millis(2);
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use tidewatch_proof::{Roster, SensorId};
 
@@ -26,9 +27,12 @@ pub(crate) struct Enrolled {
     epoch: u32,
     /// For each earlier roster, the index at which it ended and the number of its sensors.
     counts: Vec<(u64, usize)>,
-    /// Each gauge's periods, by the index at which each ceased to hold.
-    periods: BTreeMap<(SensorId, u64), Option<i64>>,
+    /// Gauges that are changed together share one list, or each change of the station list would take room for every gauge.
+    periods: BTreeMap<SensorId, Periods>,
 }
+
+/// A gauge's periods, each after the index at which it ceased to hold.
+type Periods = Arc<[(u64, Option<i64>)]>;
 
 /// A time in which a gauge's silence means nothing, since its key is revoked.
 #[derive(Debug, Clone)]
@@ -87,13 +91,15 @@ impl Rule {
             self.enrolled.counts = roster.earlier_sensor_counts().collect();
         }
         let (ids, kind) = (|| self.gauges.keys().copied(), self.kind);
+        let mut distinct = BTreeSet::<Periods>::new();
         let periods = |id| {
             let records = roster.sensor_records(id);
-            records.map(move |(end, it)| ((id, end), it.period(kind).map(|period| period.as_millis() as i64)))
+            let own = records.map(|(end, it)| (end, it.period(kind).map(|period| period.as_millis() as i64)));
+            let own = Periods::from_iter(own);
+            distinct.insert(own.clone());
+            (id, distinct.get(&own).map_or(own.clone(), Arc::clone))
         };
-        // A gauge's newest record with no period needs no entry.
-        self.enrolled.periods =
-            ids().flat_map(periods).filter(|((_, end), ms)| ms.is_some() || *end < u64::MAX).collect();
+        self.enrolled.periods = ids().map(periods).collect();
         self.enrolled.limit_ms_max = ids().map(|id| self.terms(id, NEWEST).limit_ms()).max().unwrap_or(0);
         self.enrolled.revoked =
             ids().filter(|id| roster.sensor(*id).is_some_and(|it| !it.is_active())).collect();
@@ -121,6 +127,7 @@ impl Rule {
     }
 
     fn period_ms(&self, sensor: SensorId, index: u64) -> Option<i64> {
-        *self.enrolled.periods.range((sensor, index + 1)..=(sensor, u64::MAX)).next()?.1
+        let periods = self.enrolled.periods.get(&sensor)?;
+        periods.get(periods.partition_point(|(end, _)| *end <= index))?.1
     }
 }

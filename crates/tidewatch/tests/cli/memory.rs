@@ -211,3 +211,26 @@ impl Link {
 fn window(stream: u32, bytes: u32) -> Vec<u8> {
     frame(WINDOW, 0, stream, &bytes.to_be_bytes())
 }
+
+/// Each change of the whole list took 3 MB for good, and several times that while the file was read.
+#[test]
+fn a_node_needs_no_more_memory_after_many_changes_of_the_whole_station_list() {
+    let mut site = Site::with_sensors(4, 4000);
+    let mut valley = site.valley.clone().with_authority(&[1; 32], 1, None).expect("a sound authority");
+    let (mut log, mut periods) = (Vec::new(), 60..);
+    let mut peak_after = |changes: usize| {
+        for period_s in periods.by_ref().take(changes).map(std::num::NonZeroU32::new) {
+            let mut wanted = valley.roster.file().clone();
+            wanted.sensors.iter_mut().for_each(|record| record.period_s = period_s);
+            let change = tidewatch_proof::Change::between(&valley.roster, &wanted);
+            valley.enact(&change, valley.roster.params().base() + 2, &mut log).expect("a sound change");
+        }
+        site.nodes[0] = None;
+        site.write("roster.toml", &valley.roster.to_toml());
+        site.start_node(0);
+        site.wait_for_status(0, |_| true);
+        site.node(0).peak_bytes()
+    };
+    let (few, many) = (peak_after(3), peak_after(30));
+    assert!(many < few + (10 << 20), "{few} bytes, and then {many}");
+}
