@@ -15,7 +15,7 @@ Only the last was built. The others failed on paper.
 | Count every node that the last few certificates lack | The slowest correct nodes are in none. Liars that vote quickly could then feign a queue in a calm valley |
 | **Count non-voters only after the quorum has been stuck, and believe no longer a wait than its votes show** | |
 
-The quorum is *stuck* if a round has waited 3 s for its seal, or four rounds running have had their echoes 1 s late, while enough nodes for a quorum were heard. So a partition or a blackout does not count.
+The quorum is *stuck* if a round has waited 3 s for its seal, or four rounds running have had their echoes 1 s late, while enough nodes for a quorum were heard, and one answered promptly. So a partition, a blackout or a slow spell does not count.
 No certificate then says who votes, so one held-up node is believed, for 600 ms at most. That is enough to end the repeats, and too little to keep a sound quorum stuck.
 Afterwards every node is absent until it has signed four certificates of slots and four seals. Absent and held-up nodes must be more than f together, so liars gain nothing by being both.
 
@@ -36,6 +36,12 @@ Our wrong guess was that a stuck quorum shows as a stall. Liars that echo and si
 | One other node's syncs take 60 s | no end in 100 s | stops for 9 s |
 | They take 2 s | the same | 8 s |
 | One dies, and the three were added upstream | no end in 100 s | 3 s, and a p99 of 1.25 s a minute later |
+
+## Slow spells passed for it
+
+The first build asked only that a quorum be heard, and an existing test caught that. A spell in which all links are slow stalls the log too, and at its start some peer always seems held up. So the valley was throttled just as it thawed.
+On round trips of 240 ms, a bare quorum then took over 5 s to resume in 5 seeds of 16, and up to 10 s, where 48088cfe does so in 2, by up to 5.5 s. Asking for a prompt reply brought the worst back to 5.7 s.
+What remained came from stamps that the spell had reordered, and that still counted as lost three seconds after it. So only what a peer has answered since then counts against it, and its losses only after 10 s. All 32 runs of `thaw`, on short and long paths, then resumed in the same millisecond as with 48088cfe.
 
 ## What it costs
 

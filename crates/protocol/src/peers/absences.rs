@@ -18,7 +18,7 @@ use crate::wire::vote::Topic;
 pub(crate) struct Absences {
     /// For each node, the certificates of slots and the seals that it has yet to sign.
     owed: Vec<[u8; 2]>,
-    /// When too few nodes for a quorum were last heard. A stall until then needs no other cause.
+    /// When too few nodes for a quorum were last heard, or none promptly. A stall until then needs no other cause.
     parted_at: Time,
     is_stuck: bool,
     /// How much longer the quorum takes to vote than its paths explain.
@@ -60,6 +60,10 @@ impl Absences {
             let owed = &mut self.owed[signer.index()][kind];
             *owed = owed.saturating_sub(1);
         }
+    }
+
+    pub(crate) fn parted_at(&self) -> Time {
+        self.parted_at
     }
 
     pub(crate) fn is_absent(&self, node: NodeId) -> bool {

@@ -33,6 +33,8 @@ pub(crate) struct Bottleneck {
     surveys: Vec<Time>,
     /// When the probes were sent that have lately been answered, and their round trips.
     replies: VecDeque<(Time, Time)>,
+    /// When the latest was sent that has not waited long.
+    prompt_at: Time,
     /// The last queue that was found, and when.
     found: SharedQueue,
     found_at: Time,
@@ -51,6 +53,8 @@ struct Place {
     asked_at: Time,
     /// When the probes were sent, from that one on, that it has not answered.
     unanswered: Vec<Time>,
+    /// When the latest was sent that it has answered.
+    answered_at: Time,
     /// When it last sent anything, and its last long silence.
     heard_at: Time,
     silence: Range<Time>,
@@ -112,6 +116,7 @@ impl Bottleneck {
             held: Time::ZERO,
             asked_at: Time::ZERO,
             unanswered: Vec::new(),
+            answered_at: Time::ZERO,
             heard_at: Time::ZERO,
             silence: Range::default(),
             loses_stamps: false,
@@ -133,6 +138,7 @@ impl Bottleneck {
             absences: Absences::new(params.nodes),
             surveys: Vec::new(),
             replies: VecDeque::new(),
+            prompt_at: Time::ZERO,
             found: SharedQueue::default(),
             found_at: Time::ZERO,
             drained_at: Time::ZERO,
@@ -197,9 +203,10 @@ impl Bottleneck {
         let (home, since) = (self.place_of[self.me.index()], now.saturating_sub(JOINED_FOR + self.pause()));
         let heard =
             self.places.iter().enumerate().filter(|&(at, place)| at == home || place.heard_at > since);
-        // This runs at every step, and matters only in trouble.
-        let is_joined =
-            stall < JOINED_FOR || heard.map(|(_, place)| place.members.len()).sum::<usize>() >= self.quorum;
+        // This runs at every step, and matters only in trouble. A spell in which all links are slow explains a stall too.
+        let is_joined = stall < JOINED_FOR
+            || self.prompt_at > since
+                && heard.map(|(_, place)| place.members.len()).sum::<usize>() >= self.quorum;
         self.absences.watch(stall, delay, is_joined, now);
     }
 
@@ -227,6 +234,10 @@ impl Bottleneck {
         let is_held = before.zip(after).map(|(before, after)| trip > before.max(after) * 3 + SPELL_MIN);
         let speaks_for_all = place.members.len() == 1 || self.surveys.contains(&sent_at);
         self.replies.push_back((sent_at, trip));
+        place.answered_at = place.answered_at.max(sent_at);
+        if trip < ROUND_WAIT + if place.least == Time::MAX { Time::ZERO } else { place.least } {
+            self.prompt_at = self.prompt_at.max(sent_at);
+        }
         place.unanswered.iter().position(|&at| at == sent_at).map(|at| place.unanswered.remove(at));
         // A queue lets other datagrams through meanwhile. A peer that was paused sends none, and returns no stamp that has waited.
         let silent = place.silence.end.saturating_sub(place.silence.start.max(sent_at));
@@ -327,30 +338,35 @@ impl Bottleneck {
 
     /// The longest time that the quorum cannot avoid, among those of the places that are held up.
     fn beyond_spare(&self, now: Time, time: impl Fn(&Place) -> Time) -> Time {
-        self.unavoidable(self.held(now).map(|place| (time(place), &place.members[..])).collect())
+        self.unavoidable(self.held(now).map(|place| (time(place), &place.members[..])).collect(), Time::ZERO)
     }
 
-    /// Whether the quorum has to wait for some of these nodes.
+    /// Whether the quorum has to wait for some of these nodes, by what their stamps show.
     fn needs_some_of(&self, nodes: &[NodeId]) -> bool {
-        !nodes.is_empty() && self.unavoidable(vec![(Time::MAX, nodes)]) >= STAMPED_QUEUE_MIN
+        self.unavoidable(nodes.chunks(1).map(|node| (Time::MAX, node)).collect(), STAMPS_REMEMBERED_FOR)
+            >= STAMPED_QUEUE_MIN
     }
 
-    /// The longest time that every quorum takes, if these groups of nodes take these times.
-    fn unavoidable(&self, mut groups: Vec<(Time, &[NodeId])>) -> Time {
+    /// The longest time that every quorum takes, if these groups of nodes take these times. That was measured over
+    /// `span`.
+    fn unavoidable(&self, mut groups: Vec<(Time, &[NodeId])>, span: Time) -> Time {
         groups.sort_unstable_by_key(|&(time, _)| Reverse(time));
-        let Some(&(longest, _)) = groups.first() else { return Time::ZERO };
-        let beyond_faults = |mut nodes: usize, counts: &dyn Fn(NodeId) -> bool| {
-            let beyond = groups.iter().find(|(_, members)| {
-                nodes += members.iter().filter(|&&node| counts(node)).count();
-                nodes > self.faults
-            });
-            beyond.map_or(Time::ZERO, |&(time, _)| time)
-        };
-        let absences = &self.absences;
-        let with_absent = beyond_faults(absences.count(), &|node| !absences.is_absent(node));
-        beyond_faults(0, &|_| true)
-            .max(with_absent.min(absences.credit_with_absent()))
-            .max(longest.min(absences.credit_of_one()))
+        let beyond_faults =
+            |groups: &[(Time, &[NodeId])], mut nodes: usize, counts: &dyn Fn(NodeId) -> bool| {
+                let beyond = groups.iter().find(|(_, members)| {
+                    nodes += members.iter().filter(|&&node| counts(node)).count();
+                    nodes > self.faults
+                });
+                beyond.map_or(Time::ZERO, |&(time, _)| time)
+            };
+        let (absences, of_many) = (&self.absences, beyond_faults(&groups, 0, &|_| true));
+        // What a slow spell or an outage has left is no evidence against so few.
+        groups.retain(|(_, members)| {
+            self.places[self.place_of[members[0].index()]].answered_at > absences.parted_at() + span
+        });
+        let Some(&(longest, _)) = groups.first() else { return of_many };
+        let with_absent = beyond_faults(&groups, absences.count(), &|node| !absences.is_absent(node));
+        of_many.max(with_absent.min(absences.credit_with_absent())).max(longest.min(absences.credit_of_one()))
     }
 }
 
@@ -426,6 +442,7 @@ mod tests {
         surveyor.now += LIVE_FOR;
         let (bottleneck, now) = (&mut surveyor.bottleneck, surveyor.now);
         (1..10).for_each(|peer| bottleneck.heard(NodeId(peer), now));
+        bottleneck.answered(NodeId(1), now, None, now + Time::from_millis(20));
         bottleneck.watch_quorum(LIVE_FOR, Time::ZERO, now);
         bottleneck.watch_quorum(Time::ZERO, Time::from_millis(delay_ms), now);
         let voters = Signers::of(10, (0..10).filter(|node| !idle.contains(node)).map(NodeId));
@@ -447,15 +464,17 @@ mod tests {
     }
 
     #[test]
-    fn one_node_will_do_in_a_stall_unless_too_few_are_heard_for_a_quorum() {
-        let found = |heard: u16| {
+    fn one_node_will_do_in_a_stall_unless_too_few_are_heard_for_a_quorum_or_all_links_are_slow() {
+        let found = |heard: u16, trip_ms: u64| {
             let mut surveyor = Surveyor::new(10, 1);
             surveyor.now += LIVE_FOR;
             (1..=heard).for_each(|peer| surveyor.bottleneck.heard(NodeId(peer), surveyor.now));
+            let sent_at = surveyor.now - Time::from_millis(trip_ms);
+            surveyor.bottleneck.answered(NodeId(1), sent_at, None, surveyor.now);
             surveyor.bottleneck.watch_quorum(LIVE_FOR, Time::ZERO, surveyor.now);
             surveyor.survey(beyond(9, 1520))
         };
-        assert_eq!([found(6), found(5)], [Some(ROUND_WAIT.as_millis()), None]);
+        assert_eq!([found(6, 20), found(5, 20), found(6, 900)], [Some(ROUND_WAIT.as_millis()), None, None]);
     }
 
     #[test]

@@ -53,6 +53,9 @@ pub(crate) const STAMP_PAUSE: Duration = Duration::from_millis(40);
 /// promises allow for 13.
 pub(crate) const STAMPS_LOST: [u32; 2] = [20, 35];
 
+/// About how long the losses of a slow spell or an outage stay among a peer's last 64 stamps.
+pub(crate) const STAMPS_REMEMBERED_FOR: Duration = Duration::from_secs(10);
+
 /// A peer counts towards a quorum that could vote for this long after a datagram. It is less than a stall takes to count, so
 /// that a partition never passes for a quorum that is stuck.
 pub(crate) const JOINED_FOR: Duration = Duration::from_secs(2);
