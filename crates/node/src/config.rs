@@ -184,6 +184,18 @@ impl Limits {
     pub(crate) fn memory_bytes(&self) -> usize {
         (self.memory_mb.get() as usize).saturating_mul(1 << 20)
     }
+
+    /// Says so if a roster of so many sensors does not fit. Most of what they take is beyond the reach of the limit.
+    pub(crate) fn alarm(&self, sensors: usize) -> Option<String> {
+        const SENSORS_PER_MB: usize = 125;
+        let needed_mb = sensors.div_ceil(SENSORS_PER_MB);
+        (needed_mb > self.memory_mb.get() as usize).then(|| {
+            format!(
+                "The roster's {sensors} sensors are too many for this node's memory, so it may turn clients away: set \
+                 `limits.memory_mb` to {needed_mb}, and give the node twice as much."
+            )
+        })
+    }
 }
 
 impl Default for Limits {
@@ -191,4 +203,12 @@ impl Default for Limits {
         let positive = |value| NonZeroU32::new(value).unwrap_or(NonZeroU32::MIN);
         Self { connections: positive(2048), idle_s: positive(40), memory_mb: positive(80) }
     }
+}
+
+#[test]
+fn a_roster_that_is_too_large_is_told_of_with_a_limit_that_would_do() {
+    let (usual, raised) =
+        (Limits::default(), Limits { memory_mb: 320.try_into().unwrap(), ..Limits::default() });
+    assert_eq!([usual.alarm(10_000), raised.alarm(40_000)], [None, None]);
+    assert!(usual.alarm(40_000).is_some_and(|it| it.contains("`limits.memory_mb` to 320")));
 }

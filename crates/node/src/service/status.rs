@@ -182,6 +182,7 @@ impl Api {
         let roster = &snapshot.place.standing.roster;
         let queue = protocol.shared_queue.as_ref().map(|queue| queue_alarm(queue, roster));
         summary.extend(weak_points.alarm().into_iter().chain(queue).map(|alarm| format!(" {alarm}")));
+        summary.extend(self.limits.alarm(params.sensors).map(|alarm| format!(" {alarm}")));
         let outdated = (params.protocol == 1).then(|| PROTOCOL_1.to_owned());
         let roster_faults = Vec::from_iter(outdated.into_iter().chain(self.comparison.alarm()));
         summary.extend(self.archives.waits().map(|sentence| format!(" {sentence}")));

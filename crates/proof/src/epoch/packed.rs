@@ -11,7 +11,14 @@ use super::ChangeText;
 
 /// The dictionary's texts together, which leaves room for the longest text in a window of 2^23 bytes.
 const DICTIONARY_BYTES_MAX: usize = 3 * ChangeText::BYTES_MAX;
-const WINDOW_LOG: u32 = 23;
+/// What repeats is a record's key, name and place, which the usual search for far matches would mostly step over.
+const PARAMETERS: [CParameter; 5] = [
+    CParameter::WindowLog(23),
+    CParameter::EnableLongDistanceMatching(true),
+    CParameter::LdmMinMatch(24),
+    CParameter::LdmHashRateLog(4),
+    CParameter::LdmHashLog(19),
+];
 /// A text joins the dictionary unless it has shrunk to one part in so many.
 const SHRINKING_MIN: usize = 16;
 
@@ -37,7 +44,7 @@ impl Packed {
         }
         let (dictionary, mut bytes) = (unpack(&frames), Vec::with_capacity(compress_bound(text.len())));
         let mut context = CCtx::create();
-        [CParameter::WindowLog(WINDOW_LOG), CParameter::EnableLongDistanceMatching(true)]
+        PARAMETERS
             .into_iter()
             .try_for_each(|parameter| context.set_parameter(parameter).map(drop))
             .and_then(|()| context.ref_prefix(&dictionary))

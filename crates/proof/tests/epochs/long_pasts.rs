@@ -78,7 +78,7 @@ fn a_file_is_read_in_parts_as_it_would_be_whole() {
         text.replacen("[[change]]", "[[ change ]] # the first", 1),
         text.replacen("name = \"valley\"", "name = '''\n[[change]]\n'''", 1),
         format!("{nodes}{changes}\n{sensors}"),
-        format!("{text}\nunknown = 1"),
+        format!("{text}\n[unknown]"),
         text[..text.len() - 9].to_owned(),
     ];
     for (at, text) in edited.iter().enumerate() {
