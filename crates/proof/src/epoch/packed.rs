@@ -7,10 +7,8 @@ use std::sync::Arc;
 
 use zstd::zstd_safe::{CCtx, CParameter, DCtx, compress_bound};
 
-use super::ChangeText;
-
 /// The dictionary's texts together, which leaves room for the longest text in a window of 2^23 bytes.
-const DICTIONARY_BYTES_MAX: usize = 3 * ChangeText::BYTES_MAX;
+const DICTIONARY_BYTES_MAX: usize = 6 << 20;
 /// What repeats is a record's key, name and place, which the usual search for far matches would mostly step over.
 const PARAMETERS: [CParameter; 5] = [
     CParameter::WindowLog(23),
