@@ -44,7 +44,7 @@ impl Gauge {
         }
         if let Some(sending) = ahead.sending.as_mut().filter(|it| it.newest != newest && !self.counts.is_new)
         {
-            let readings = self.with_spool(|spool| spool.newest_waiting(UNSEALED_EACH_MAX as u64)).await;
+            let readings = self.with_spool(|spool| spool.newest_waiting(UNSEALED_EACH_MAX)).await;
             let previews =
                 readings.into_iter().filter_map(|it| self.secret.sign_preview(&self.network, it).ok());
             sending.previews.send_replace(previews.collect());

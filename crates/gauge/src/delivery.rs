@@ -6,7 +6,7 @@ use tidewatch_mqtt::link;
 
 use crate::Notice;
 use crate::decode::{BadInput, Declaration, Decoded, Decoder, Lost, Row, SetAside};
-use crate::source::Lead;
+use crate::source::{Lead, Live};
 
 /// The most rows that a source reads ahead of a gauge that cannot store them: 36 hours at one every 2 s.
 pub(crate) const AHEAD_MAX: usize = 65_536;
@@ -93,6 +93,7 @@ pub(crate) struct Saved {
     /// What the broker's session holds.
     pub(crate) session: Vec<u8>,
     pub(crate) lead: Lead,
+    pub(crate) live: Live,
 }
 
 impl Saved {

@@ -29,6 +29,11 @@ const UNSHOWN: &str = "too few nodes answer to show that the roster is current, 
 const IMPORTED: &str = "signing rows as an import, which moves no gate: they are dated far back, and span more time than \
     has passed since the last reading. The last rows stay live, since a clock may have been reset. To import those too, give --import";
 
+const COUNTED: &str = "the steps of the gauge's counter hold all rain since its first total";
+const NOT_OLD: &str = "they are recent, and later than the gauge's last, so they are no old records";
+const TAKEN_BACK: &str = "it was logged, and then corrected. If this is no old download, and the correction was wrong, the log \
+    has the wrong value for that time";
+
 const SET_BACK: &str = "more rows wait than the gauge's allowance can carry at once: signing the newest first, behind a gap, \
     and the earlier ones afterwards as an import, which moves no gate";
 
@@ -89,6 +94,12 @@ pub enum Notice {
     Repeated(Timestamp),
     /// Rows are signed as an import, though nobody has said that they are one. It is said once.
     Imported,
+    /// An import has rain for this time, which a live counter's steps hold. It is passed over, and that is said once.
+    Counted(Timestamp),
+    /// An import has a row of this time, which is news of the river, and is signed as a reading. It is said once.
+    NotOld(Timestamp),
+    /// This value has come again without the one that corrected it, and is passed over. It is said once.
+    TakenBack(Measurement, Timestamp),
     /// A backlog is more than the allowance can carry, so its earliest rows go later, as an import. It is said once.
     SetBack,
     /// So many old rows are to be signed, which takes about this long under the gauge's allowance.
@@ -163,9 +174,7 @@ impl fmt::Display for Notice {
             Self::Doubted(time, why) => write!(f, "signing the row of {time} {DOUBTED}: {why}"),
             Self::Misleading(why) => write!(f, "{why}: signing a gap"),
             Self::Refused(why) => write!(f, "{REFUSED}: {why}"),
-            Self::Leaving(topics) => {
-                write!(f, "leaving {topics}, which the broker's session still holds")
-            }
+            Self::Leaving(topics) => write!(f, "leaving {topics}, which the broker's session still holds"),
             Self::Fleet(what) => f.write_str(what),
             Self::Skipped { place, why } => write!(f, "skipped {place}: {why}"),
             Self::Kept(path) => write!(f, "rows that cannot be signed are kept in {}", path.display()),
@@ -185,6 +194,9 @@ impl fmt::Display for Notice {
             }
             Self::Repeated(time) => write!(f, "passing over rows that came before, such as that of {time}"),
             Self::Imported => f.write_str(IMPORTED),
+            Self::Counted(time) => write!(f, "passing over imported rain, such as that of {time}: {COUNTED}"),
+            Self::NotOld(time) => write!(f, "signing rows such as that of {time} as readings: {NOT_OLD}"),
+            Self::TakenBack(value, time) => write!(f, "passing over {value} for {time}: {TAKEN_BACK}"),
             Self::SetBack => f.write_str(SET_BACK),
             Self::OldRows(rows, time) => {
                 write!(f, "{rows} old rows will take about {} {OLD_ROWS}", roughly(*time))
@@ -203,17 +215,21 @@ impl fmt::Display for Notice {
             Self::Lost { from, to } => {
                 write!(f, "numbers {from} to {to} are damaged in the spool: signing a gap")
             }
-            Self::Restored { from, to, kept } => write!(
-                f,
-                "the valley was restored without numbers {from} to {to}, which it had saved: \
-                 handing in again the {kept} that the spool still has, and signing a gap"
-            ),
+            Self::Restored { from, to, kept } => f.write_str(&restored(*from..=*to, *kept)),
             Self::Unconfirmed(error) => write!(f, "{UNCONFIRMED}: {error}"),
             Self::Renumbered { from, to } => {
                 write!(f, "{TAKEN} {from}, so that reading is now number {to}: {COPY}")
             }
         }
     }
+}
+
+fn restored(lost: RangeInclusive<u64>, kept: u64) -> String {
+    let (from, to) = lost.into_inner();
+    format!(
+        "the valley was restored without numbers {from} to {to}, which it had saved: \
+         handing in again the {kept} that the spool still has, and signing a gap"
+    )
 }
 
 /// In whole minutes, unless it is under two.

@@ -57,6 +57,8 @@ struct Inlet {
     can_wait: bool,
     /// Whether it is said to hold old records.
     is_import: bool,
+    /// What its rows mean, and the roster's period of rain by which the spool judges them.
+    terms: (Declaration, Option<Duration>),
     /// What has been delivered and is not stored yet, and why not.
     held: Vec<Delivery>,
     no_room: Option<io::Error>,
@@ -73,8 +75,9 @@ impl Gauge {
         stop: impl Future<Output = ()>,
     ) -> Result<(), Error> {
         let folder = self.folder.clone();
-        let period = self.reader.roster().sensor(self.sensor).and_then(|gauge| gauge.period(Kind::RAIN));
+        let period = self.roster_period();
         let declaration = declaration.with_roster_period(period);
+        let terms = (declaration.clone(), period);
         let start = move |spool: &mut Spool| {
             if source.is_file(&folder.join(skipped::FILE)) {
                 let why = "the gauge adds to this very file, so move it out of the spool first";
@@ -83,6 +86,7 @@ impl Gauge {
             let can_wait = source.can_wait();
             spool.rain = declaration.rain();
             migrate::import(&folder, spool, &declaration)?;
+            spool.convert_by(declaration.conversion());
             spool.reserve(if can_wait { RESERVE_ROWS.1 } else { RESERVE_ROWS.0 });
             spool.tend();
             let saved = spool.saved();
@@ -97,7 +101,8 @@ impl Gauge {
         let is_file = can_wait && !matches!(source, Source::Mqtt(_) | Source::Device(_));
         tokio::spawn(source.run(start, outlet));
         let (held, no_room, refusal) = (Vec::new(), None, None);
-        let mut inlet = Inlet { deliveries, is_open: true, can_wait, is_import, held, no_room, refusal };
+        let mut inlet =
+            Inlet { deliveries, is_open: true, can_wait, is_import, terms, held, no_room, refusal };
 
         let worked = self.work(&mut inlet, stop).await;
         let is_read = !inlet.is_open && inlet.held.is_empty();
@@ -113,6 +118,10 @@ impl Gauge {
             }
             Ending::Stopped | Ending::Saved => Ok(()),
         }
+    }
+
+    fn roster_period(&self) -> Option<Duration> {
+        self.reader.roster().sensor(self.sensor).and_then(|gauge| gauge.period(Kind::RAIN))
     }
 
     /// Whether rows of this input may be among those that are set back.
@@ -273,6 +282,10 @@ impl Gauge {
     /// Stores what is held, and only then lets the source acknowledge it. What finds no room stays held.
     async fn take(&mut self, inlet: &mut Inlet) -> Result<(), Error> {
         inlet.no_room = None;
+        let period = self.roster_period();
+        if std::mem::replace(&mut inlet.terms.1, period) != period {
+            self.spool.lock().rain = inlet.terms.0.clone().with_roster_period(period).rain();
+        }
         let mut count = DELIVERIES_MAX;
         while !inlet.held.is_empty() {
             count = count.min(inlet.held.len());

@@ -23,7 +23,7 @@ pub(super) struct Counter {
     /// The last good total before what may be a glitch. If the counter comes back, it goes on from here.
     before_doubt: Option<Decimal>,
     /// The steps so far account for all rows from the first of these times to the second.
-    counted_ms: (u64, u64),
+    pub(super) counted_ms: (u64, u64),
 }
 
 /// What a counter has done since its last good total.

@@ -64,6 +64,11 @@ impl Decoder {
         self.state.added.counted_from = [0, 1].map(|at| if now[at] == 0 { then[at] } else { now[at] });
     }
 
+    /// The times of the first and the last total of rain that this state has counted.
+    pub(crate) fn rain_counted_in(state: &[u8]) -> Option<(u64, u64)> {
+        State::load(state, Self::fingerprint_of(state)?).counters.get(&Kind::RAIN).map(|it| it.counted_ms)
+    }
+
     pub(crate) fn has_counter(&self) -> bool {
         self.declaration.has_counter()
     }

@@ -5,6 +5,7 @@
 
 mod columns;
 mod constants;
+mod conversion;
 mod counter;
 mod declaration;
 mod field;
@@ -49,6 +50,7 @@ use tidewatch_proof::Kind;
 use tidewatch_proof::redact::quoted;
 
 pub use self::columns::Columns;
+pub(crate) use self::conversion::Conversion;
 use self::declaration::Format;
 pub(crate) use self::declaration::RainTerms;
 pub use self::declaration::{Changes, Dating, Declaration};

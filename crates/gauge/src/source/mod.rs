@@ -11,6 +11,7 @@ mod named_pipe;
 mod old_cursor;
 mod once;
 mod outlet;
+mod past;
 mod pump;
 mod read_at;
 mod reads;
@@ -38,6 +39,7 @@ pub(crate) use self::modbus::{Device, Every, Register};
 use self::named_pipe::NamedPipe;
 pub(crate) use self::old_cursor::OldCursor;
 pub(crate) use self::outlet::Outlet;
+pub(crate) use self::past::Live;
 use self::pump::Pump;
 use self::reads::Reads;
 use self::stream::Stream;
@@ -212,7 +214,7 @@ impl Source {
                         once::read_once(input, declaration, saved, outlet).await
                     }
                     Self::Import(path) => {
-                        once::import(&path, declaration, outlet).await.map_err(about(&path))
+                        once::import(&path, declaration, saved, outlet).await.map_err(about(&path))
                     }
                     Self::Open(input) => once::read_driver(input, declaration, saved, outlet).await,
                     Self::File { path, .. } => {

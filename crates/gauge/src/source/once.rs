@@ -4,15 +4,16 @@ use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::path::Path;
 
-use super::cursor::{Cursor, Place, input_id};
+use super::cursor::{Cursor, Line, Place, input_id};
 use super::file::{BATCH_ROWS, Next, OpenFile, begins_with};
 use super::lines::Lines;
+use super::past::Divided;
 use super::{Outlet, name_of};
 use crate::arrival::{Age, Arrival};
 use crate::decode::Declaration;
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
 use crate::source::read_at::read_at;
-use crate::{Notice, blocking};
+use crate::{Notice, blocking, now_ms};
 
 /// A driver's file is a new measurement each time that it is read, and shows that by a false length.
 pub(super) fn is_drivers(file: &File) -> io::Result<bool> {
@@ -44,19 +45,42 @@ pub(super) async fn read_once(
 ) -> io::Result<()> {
     let input = name_of(&file).map_or_else(rand::random, |name| input_id(&name.to_string_lossy()));
     let (open, lines) = blocking(move || take_up(file, input, declaration, &saved)).await?;
-    read_on(open, lines, outlet, |rows, open, lines| Message::new(rows, open.progress(input, lines))).await
+    read_on(open, lines, outlet, |rows, open, lines| {
+        vec![Delivery::Message(Message::new(rows, open.progress(input, lines)))]
+    })
+    .await
 }
 
-/// Old records neither use nor change what is kept of the live input, such as a counter's last total.
-pub(super) async fn import(path: &Path, declaration: Declaration, outlet: Outlet) -> io::Result<()> {
+/// Old records are held to the gauge's station, and change nothing that is kept of its live input, such as a counter's last total.
+pub(super) async fn import(
+    path: &Path,
+    declaration: Declaration,
+    saved: Saved,
+    outlet: Outlet,
+) -> io::Result<()> {
     let path = path.to_owned();
     let open = move || match path.metadata()?.is_file() {
-        true => take_up(File::open(path)?, 0, declaration, &Saved::default()),
+        true => OpenFile::from(File::open(path)?, 0),
         false => Err(io::Error::other("an import must be a regular file, so write it to one first")),
     };
-    let (open, lines) = blocking(open).await?;
-    read_on(open, lines, outlet, |rows, _, _| {
-        Message::new(Rows { are_imported: true, ..rows }, Progress::default())
+    let (mut decoder, _) = saved.decoder_for(declaration.clone());
+    decoder.forget_counters();
+    let mut lines = Lines::new(declaration, &decoder.state(), Line::default());
+    lines.begin();
+    let (mut has_told_counted, mut has_told_present) = (false, false);
+    read_on(blocking(open).await?, lines, outlet, |rows, _, _| {
+        let Divided { old, mut present, counted } = saved.live.divide(rows, now_ms());
+        let first = present.rows.first().map(|row| row.sample.time());
+        let notices = [
+            counted.filter(|_| !std::mem::replace(&mut has_told_counted, true)).map(Notice::Counted),
+            first.filter(|_| !std::mem::replace(&mut has_told_present, true)).map(Notice::NotOld),
+        ];
+        present.ends_input = old.ends_input;
+        let has_present =
+            !present.rows.is_empty() || !present.losses.is_empty() || has_told_present && old.ends_input;
+        let parts = has_present.then_some(present).into_iter().chain([old]);
+        let messages = parts.map(|rows| Delivery::Message(Message::new(rows, Progress::default())));
+        notices.into_iter().flatten().map(Delivery::Notice).chain(messages).collect()
     })
     .await
 }
@@ -65,7 +89,7 @@ async fn read_on(
     mut open: OpenFile,
     mut lines: Lines,
     outlet: Outlet,
-    message: impl Fn(Rows, &OpenFile, &Lines) -> Message,
+    mut deliveries: impl FnMut(Rows, &OpenFile, &Lines) -> Vec<Delivery>,
 ) -> io::Result<()> {
     if lines.line.count > 0 {
         outlet.tell(Notice::Resumed(lines.line.count)).await;
@@ -84,7 +108,9 @@ async fn read_on(
                 return Err(io::Error::other("the file was written anew while it was being read"));
             }
         };
-        outlet.send(Delivery::Message(message(rows, &open, &lines))).await;
+        for delivery in deliveries(rows, &open, &lines) {
+            outlet.send(delivery).await;
+        }
         if has_ended {
             // Whoever shares this opening of the file expects it to be read.
             (&open.file).seek(SeekFrom::Start(open.place.position + open.rest.len() as u64))?;

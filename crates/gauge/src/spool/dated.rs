@@ -2,17 +2,20 @@
 //!
 //! The memory for that is the rows themselves: a page with dated rows is kept after they are logged, and the index
 //! says which times it covers. So the answer is exact, and a row that is newer than all others needs no read. When the
-//! memory must shrink, the earliest times go. A row among those is refused, since nothing shows whether it is new.
+//! memory must shrink, the earliest times go, but not from the newest pages. A row among [those](super::forgotten) is refused,
+//! since nothing shows whether it is new. A value is known by [the logger's digits](super::digits).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use tidewatch_proof::{Kind, Measurement};
+use tidewatch_proof::{Kind, Measurement, Reading};
 
+use super::digits::{Digits, Overlap, Unnoted};
 use super::mirror::Mirror;
 use super::rows::{Leaf, Span, Stored, paged};
 use super::state::State;
+use crate::Notice;
 use crate::decode::{Missing, RainTerms, Row, Sample};
 use crate::delivery::Rows;
 
@@ -26,9 +29,16 @@ type Key = (u8, i32, i16);
 /// What the spool has for the times of some rows.
 #[derive(Default)]
 pub(crate) struct Known {
-    values: BTreeMap<u64, BTreeSet<Key>>,
+    /// In the order of their storing.
+    values: BTreeMap<u64, Vec<Measurement>>,
+    digits: Digits,
+    unnoted: Unnoted,
+    /// The values that have come again, and whose corrections have not.
+    taken_back: BTreeMap<(u64, Kind), Measurement>,
     /// The times of the rain among those rows and near them.
     rain: BTreeSet<u64>,
+    /// Those of them that are imports, which no rule counts.
+    imported_rain: BTreeSet<u64>,
     /// Its amounts, where they are not 0.
     wet: BTreeMap<u64, Key>,
     /// The times of the old totals behind which their input had nothing more.
@@ -57,18 +67,17 @@ impl Verdict {
 
 impl Known {
     pub(super) fn about<'a>(
-        rows: impl Iterator<Item = &'a Rows>,
+        rows: impl Iterator<Item = &'a Rows> + Clone,
         terms: RainTerms,
         state: &State,
         mirror: &Mirror,
         now_ms: u64,
     ) -> Self {
-        let (unsure, first_ms) =
-            (Vec::from_iter(state.hot.forgotten), state.hot.dated.map(|span| span.first));
-        let mut known = Self { unsure, first_ms, now_ms, ..Self::default() };
-        known.expect(rows);
+        let unsure = Vec::from_iter(state.hot.let_go.0.iter().copied().chain(state.hot.forgotten));
+        let (first_ms, digits) = (state.hot.dated.map(|span| span.first), state.hot.digits.clone());
+        let mut known = Self { unsure, first_ms, digits, now_ms, ..Self::default() };
+        known.expect(rows.clone());
         let reach_ms = terms.period_ms.filter(|_| !terms.holds_lost).map_or(0, RainTerms::memory_ms);
-        known.note(&state.hot.tail);
         for (leaf, span) in state.cold.leaves.iter().filter_map(|leaf| Some((leaf, leaf.dated?))) {
             if known
                 .values
@@ -82,12 +91,32 @@ impl Known {
                 }
             }
         }
+        known.note(&state.hot.tail);
         if let Some(span) = state.hot.doubted {
             known.values.range_mut(span.first..=span.last).for_each(|(_, stored)| stored.clear());
             known.rain.retain(|&time| !span.contains(time));
             known.unsure.push(span);
         }
+        let dated = rows.flat_map(|it| &it.rows).filter(|row| row.is_dated);
+        let values = dated.flat_map(|row| row.sample.measurements.iter().map(|&it| (row.sample.time_ms, it)));
+        let overlaps = values.filter_map(|(time_ms, value)| {
+            let same = known.same_as(time_ms, &value).map(|_| value);
+            let stored = same.or(known.stored(time_ms, value.kind).next_back())?.to_f64();
+            Some(Overlap { time_ms, value, stored })
+        });
+        known.unnoted = known.digits.judge_unnoted(overlaps);
         known
+    }
+
+    fn stored(&self, time_ms: u64, kind: Kind) -> impl DoubleEndedIterator<Item = Measurement> {
+        self.values.get(&time_ms).into_iter().flatten().copied().filter(move |it| it.kind == kind)
+    }
+
+    /// The last stored value for this time that came from the same digits.
+    fn same_as(&self, time_ms: u64, value: &Measurement) -> Option<Measurement> {
+        let is_unnoted = self.unnoted.repeats.contains(&(time_ms, value.kind));
+        let is_same = |it: &Measurement| key(it) == key(value) || self.digits.gave(value, it.to_f64());
+        self.stored(time_ms, value.kind).rfind(|it| is_unnoted || is_same(it))
     }
 
     /// Judges one of those rows, and counts it as stored if it is new.
@@ -96,15 +125,19 @@ impl Known {
         if !row.is_dated {
             return Verdict::New(row);
         }
-        let stored = self.values.entry(time).or_default();
-        row.sample.measurements.retain(|it| !stored.contains(&key(it)));
+        row.sample.measurements.retain(|it| {
+            let same = self.same_as(time, it);
+            match same.filter(|&same| Some(same) != self.stored(time, it.kind).next_back()) {
+                Some(corrected) => self.taken_back.insert((time, it.kind), corrected),
+                None => self.taken_back.remove(&(time, it.kind)),
+            };
+            same.is_none()
+        });
         let is_present = time.abs_diff(self.now_ms) <= PRESENT_MS;
         if row.sample.measurements.is_empty() {
             Verdict::Stored
-        } else if self
-            .unsure
-            .iter()
-            .any(|span| span.contains(time) && !(is_present && span.last > self.now_ms))
+        } else if row.sample.measurements.iter().any(|it| self.unnoted.unsure.contains(&(time, it.kind)))
+            || self.unsure.iter().any(|span| span.contains(time) && !(is_present && span.last > self.now_ms))
         {
             Verdict::Unsure(row)
         } else {
@@ -115,11 +148,10 @@ impl Known {
 
     /// The row's values whose kinds have had others, and only others, for its time.
     pub(super) fn conflicts(&self, row: &Row) -> Vec<Measurement> {
-        let Some(stored) = self.values.get(&row.sample.time_ms).filter(|_| row.is_dated) else {
-            return Vec::new();
+        let time = row.sample.time_ms;
+        let differs = |it: &&Measurement| {
+            row.is_dated && self.stored(time, it.kind).next().is_some() && self.same_as(time, it).is_none()
         };
-        let differs =
-            |it: &&Measurement| !stored.contains(&key(it)) && stored.iter().any(|key| key.0 == it.kind.0);
         row.sample.measurements.iter().filter(differs).copied().collect()
     }
 
@@ -151,7 +183,8 @@ impl Known {
     }
 
     pub(super) fn will_have_rain(&self, times: Range<u64>) -> bool {
-        self.rain.range(times.clone()).chain(self.coming_rain.range(times)).next().is_some()
+        let mut all = self.rain.range(times.clone()).chain(self.coming_rain.range(times));
+        all.any(|time| !self.imported_rain.contains(time))
     }
 
     pub(super) fn begins_before(&self, time_ms: u64) -> bool {
@@ -184,11 +217,24 @@ impl Known {
 
     fn note_values(&mut self, sample: &Sample) {
         if let Some(stored) = self.values.get_mut(&sample.time_ms) {
-            stored.extend(sample.measurements.iter().map(key));
+            stored.extend(&sample.measurements);
         }
         self.rain.extend(sample.has_rain().then_some(sample.time_ms));
+        let is_import = sample.measurements.last() == Some(&Reading::IMPORT);
+        self.imported_rain.extend((is_import && sample.has_rain()).then_some(sample.time_ms));
         let amount = sample.measurements.iter().find(|it| it.kind == Kind::RAIN && it.value != 0);
         self.wet.extend(amount.map(|it| (sample.time_ms, key(it))));
+    }
+}
+
+impl State {
+    /// A correction that is taken back looks like an old download. If it is the gauge's newest word, a gap puts it in doubt.
+    pub(super) fn doubt_correction(&mut self, known: &Known, mirror: &Mirror) -> Option<Notice> {
+        let (&(time_ms, _), &value) = known.taken_back.last_key_value()?;
+        if self.hot.dated.is_some_and(|all| all.last == time_ms) {
+            self.end_in_gap(mirror);
+        }
+        Some(Notice::TakenBack(value, Sample { time_ms, measurements: Vec::new() }.time()))
     }
 }
 
@@ -209,20 +255,21 @@ pub(super) fn remembered(state: &State) -> impl Iterator<Item = (&Leaf, Span)> {
 
 /// Forgets the earliest rows, and tells whether that has freed a page.
 ///
-/// To drop a whole page would not do: one row in it from a clock gone wrong would have all refused up to its date.
+/// A quarter of the pages stay, whatever their dates: those that were stored last, since a reset clock's are the earliest.
 pub(super) fn forget_earliest(state: &mut State, mirror: &Mirror) -> bool {
     let cold = State { loose: Vec::new(), ..state.clone() };
     let mut pages = Vec::from_iter(remembered(&cold));
+    pages.truncate(pages.len() - pages.len() / 4);
     pages.sort_by_key(|(_, span)| span.first);
-    let (mut rows, mut forgotten) = (state.loose.clone(), state.hot.forgotten);
+    let (mut rows, mut times, mut unread) = (state.loose.clone(), Vec::new(), Vec::new());
     for (count, pair) in (1..).zip(pages.windows(2)) {
         let ((leaf, span), horizon) = (pair[0], pair[1].1.first);
         match leaf.read(mirror) {
             Ok(Some(page)) => rows.extend(page),
-            _ => forgotten = Span::widen(forgotten, [span.first, span.last]),
+            _ => unread.push(span),
         }
         let early = rows.extract_if(.., |row| row.date().is_none_or(|time| time <= horizon));
-        forgotten = Span::widen(forgotten, early.filter_map(|row| row.date()));
+        times.extend(early.filter_map(|row| row.date()));
         if paged(&rows).count() < count + paged(&state.loose).count() {
             let gone = BTreeSet::from_iter(
                 pages[..count].iter().map(|(leaf, _)| (leaf.link.checksum, leaf.rows.end)),
@@ -230,7 +277,7 @@ pub(super) fn forget_earliest(state: &mut State, mirror: &Mirror) -> bool {
             Arc::make_mut(&mut state.cold)
                 .leaves
                 .retain(|leaf| !gone.contains(&(leaf.link.checksum, leaf.rows.end)));
-            state.hot.forgotten = forgotten;
+            state.hot.let_go.add(times, unread);
             state.loose = rows;
             return true;
         }

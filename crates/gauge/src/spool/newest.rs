@@ -1,14 +1,18 @@
 //! A look at the end of the backlog, which changes nothing.
 
-use tidewatch_proof::{Reading, SensorId};
+use tidewatch_proof::Reading;
 
 use super::Spool;
-use crate::decode::Sample;
+use super::rows::Stored;
+
+/// How far from its end the backlog is read.
+const LOOKED_AT_MAX: u64 = 8_192;
 
 impl Spool {
-    /// The readings among the last so many rows that still wait, each under the number that it has or is likely to get.
-    pub(crate) fn newest_waiting(&self, count: u64) -> Vec<Reading> {
-        let (queue, sensor) = (&self.state.hot.queue, SensorId(self.state.hot.sensor));
+    /// So many readings that still wait, each under the number that it has or is likely to get. They are the last ones. If
+    /// those have come newest first, most places go to the latest dates.
+    pub(crate) fn newest_waiting(&self, count: usize) -> Vec<Reading> {
+        let queue = &self.state.hot.queue;
         let number_of = |row: u64| match row.checked_sub(queue.unnumbered.start) {
             Some(before) => Some(queue.last? + 1 + before),
             None => {
@@ -16,16 +20,21 @@ impl Spool {
                 Some(run.number + row - run.row)
             }
         };
-        let (mut next, mut readings) =
-            (queue.unnumbered.end.saturating_sub(count.min(queue.waiting())), Vec::new());
-        while next < queue.unnumbered.end {
-            for (row, stored) in (next..).zip(self.state.rows_from(&self.mirror, next).unwrap_or_default()) {
-                let Sample { time_ms, measurements } = stored.0.sample;
-                let number = number_of(row).filter(|_| !measurements.is_empty());
-                readings.extend(number.map(|number| Reading { sensor, number, time_ms, measurements }));
-            }
-            next = self.state.page_end(next);
-        }
+        let rows =
+            queue.unnumbered.end.saturating_sub(LOOKED_AT_MAX.min(queue.waiting()))..queue.unnumbered.end;
+        let reading = |(row, stored): (u64, Option<Stored>)| {
+            let sample = stored.filter(|it| !it.is_import())?.0.sample;
+            Some(self.state.reading(number_of(row)?, sample)).filter(|it| !it.measurements.is_empty())
+        };
+        let mut readings = Vec::from_iter(self.state.rows_within(&self.mirror, rows).filter_map(reading));
+        let rising =
+            readings.windows(2).rev().take(count).filter(|it| it[0].time_ms <= it[1].time_ms).count();
+        let last = if rising > count / 2 { count } else { count / 4 };
+        let last = readings.split_off(readings.len().saturating_sub(last));
+        readings.sort_by_key(|it| it.time_ms);
+        readings.drain(..readings.len().saturating_sub(count - last.len()));
+        readings.extend(last);
+        readings.sort_by_key(|it| it.number);
         readings
     }
 }

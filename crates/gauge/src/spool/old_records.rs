@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use tidewatch_proof::Kind;
+
 use crate::decode::Sample;
 
 const DAY_S: u32 = 86_400;
@@ -87,6 +89,11 @@ impl OldRecords {
         let silence_ms = 1_000 * u64::from(loggers().flat_map(|it| it.silences_s).max()?);
         let room_ms = now_ms.checked_sub(made_ms)? + silence_ms + SLACK_MS;
         (time_ms.saturating_add(FAR_BACK_MS) < made_ms).then_some(Suspect { place, time_ms, room_ms })
+    }
+
+    /// When each kind's newest row was made, to the second.
+    pub(super) fn newest_ms(&self) -> BTreeMap<Kind, u64> {
+        self.loggers.iter().map(|(&kind, it)| (Kind(kind), 1_000 * u64::from(it.made_s))).collect()
     }
 
     /// The places of those of these rows that cannot be new, in a file with about so many rows to come.

@@ -3,12 +3,42 @@
 use tidewatch_proof::Reading;
 
 use super::old_records::Suspect;
-use super::rows::Stored;
+use super::rows::{Span, Stored};
 use super::state::State;
-use crate::decode::{Row, Sample};
-use crate::delivery::Delivery;
+use crate::decode::{Decoder, Row, Sample};
+use crate::delivery::{Delivery, Saved};
+use crate::source::Live;
+
+/// The most earlier counters whose times are kept apart. The earliest are joined.
+const COUNTERS_MAX: usize = 8;
 
 impl State {
+    /// What an import must leave to the live inputs.
+    pub(super) fn live(&self, saved: &Saved) -> Live {
+        let present = Decoder::rain_counted_in(&saved.decoder).map(|(first, _)| (first, u64::MAX));
+        let earlier = self.hot.counted.iter().map(|span| (span.first, span.last));
+        let all =
+            saved.decoders().into_iter().filter_map(Decoder::rain_counted_in).chain(earlier).chain(present);
+        // A counter's first total has no step.
+        let counted_ms = all.map(|(first, last)| first + 1..=last).collect();
+        Live { newest_ms: self.hot.old_records.newest_ms(), counted_ms }
+    }
+
+    /// Keeps the times of a counter that the decoder has had `before`, if it has begun anew.
+    pub(super) fn note_counter(&mut self, before: &[u8]) {
+        if let Some((first, last)) = Decoder::rain_counted_in(before).filter(|(first, last)| first < last)
+            && Decoder::rain_counted_in(&self.hot.decoder).is_none_or(|now| now.0 != first)
+        {
+            let counted = &mut self.hot.counted;
+            counted.push(Span { first, last });
+            if counted.len() > COUNTERS_MAX {
+                let gone = counted.remove(0);
+                counted[0] =
+                    Span { first: gone.first.min(counted[0].first), last: gone.last.max(counted[0].last) };
+            }
+        }
+    }
+
     pub(super) fn push_import(&mut self, row: Row) {
         let row = Stored(row);
         let is_marked = row.is_import();

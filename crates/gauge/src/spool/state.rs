@@ -20,7 +20,9 @@ use tidewatch_proof::{Reading, SensorId};
 
 use super::blob::{Blob, PADDING, Walk};
 use super::credit::Credit;
+use super::digits::Digits;
 use super::doubt::Doubt;
+use super::forgotten::Forgotten;
 use super::given::Given;
 use super::is_full;
 use super::mirror::{Draft, Mirror, ROOT_BYTES};
@@ -110,6 +112,11 @@ pub(super) struct Hot {
     pub(super) credit: Credit,
     /// How many reads had come when a stream was lost, until its gap is signed.
     pub(super) lost_after: Option<u64>,
+    pub(super) digits: Digits,
+    /// What the memory has let go of, beside the one span that damage or an earlier release has left.
+    pub(super) let_go: Forgotten,
+    /// The times whose rain was in the steps of earlier counters.
+    pub(super) counted: Vec<Span>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

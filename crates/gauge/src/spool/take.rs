@@ -90,6 +90,8 @@ impl Spool {
             batch.refused += &message.rows.kept;
             self.take_rows(&mut next, &message.rows, &mut known, &mut batch);
         }
+        next.note_counter(&self.state.hot.decoder);
+        let taken_back = next.doubt_correction(&known, &self.mirror);
         let has_imports = next.find_imports(&batch.suspects, deliveries, now_ms);
         let left_out = self.queue_refused(&mut next, batch.refused.as_bytes())?;
         if self.signing_of(&next.hot.queue) == Signing::Alone {
@@ -102,6 +104,7 @@ impl Spool {
         (self.newest, self.has_stepped) = (batch.newest, batch.has_stepped);
         self.keep_refused(batch.refused.len(), left_out);
         self.notices.extend(batch.notices);
+        self.notices.extend(taken_back.filter(|_| !std::mem::replace(&mut self.has_told_taken_back, true)));
         self.tell_once(batch.repeat, batch.forgotten, has_imports);
         Ok(())
     }
@@ -257,7 +260,7 @@ impl State {
     }
 
     /// It tells whether that took a new one.
-    fn end_in_gap(&mut self, mirror: &Mirror) -> bool {
+    pub(super) fn end_in_gap(&mut self, mirror: &Mirror) -> bool {
         let is_needed = !self.ends_in_gap(mirror);
         if is_needed {
             self.push_gap();

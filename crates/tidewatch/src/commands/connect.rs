@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tidewatch_client::{Http, Reader, SealCache};
@@ -56,6 +57,16 @@ impl Connect {
     /// The last roster that any node can show to follow this one.
     pub(crate) async fn newest_roster(&self, roster: Arc<Roster>) -> Arc<Roster> {
         let (newest, _) = tidewatch_client::roster::newest(Arc::unwrap_or_clone(roster)).await;
+        remember(&self.roster, &newest);
+        Arc::new(newest)
+    }
+
+    /// The same for a caller that must go on with no node in reach.
+    pub(crate) async fn roster_within(&self, roster: Arc<Roster>, patience: Duration) -> Arc<Roster> {
+        let (newest, _) = tidewatch_client::roster::newest_within(Roster::clone(&roster), patience).await;
+        if newest.params().epoch == roster.params().epoch {
+            return roster;
+        }
         remember(&self.roster, &newest);
         Arc::new(newest)
     }

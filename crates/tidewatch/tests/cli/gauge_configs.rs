@@ -6,7 +6,7 @@ use std::io::Write;
 use rustix::process::Signal;
 
 use crate::bad_disk::{Fault, on_bad_disk};
-use crate::changes::{enact, pilot};
+use crate::changes::{check_everywhere, enact, pilot};
 use crate::gauge_inputs::readings;
 use crate::gauges::timed_lines;
 use crate::harness::{Program, Site, eventually};
@@ -162,4 +162,35 @@ fn a_gauge_starts_once_its_key_and_declaration_can_be_read_unless_another_has_th
         wait_for_all(&gauges, text, 1);
     }
     assert!(!gauges.has_said("c: saved"));
+}
+
+#[test]
+fn a_gauge_reads_its_replaced_key_and_makes_no_second_spool_once_its_own_is_moved() {
+    let site = pilot();
+    site.write("rows", &timed_lines([1]));
+    site.write("all.toml", "gauge.a = { key = 'sensors/3.key', spool = 'a', follow = 'rows' }");
+    let mut gauges = site.spawn("gauge --config all.toml");
+    gauges.wait_for("a: saved number 1 ");
+    site.write("new.toml", &site.run("keygen sensor --key new.key --name gauge-3", ""));
+    enact(&site, "rekey new.toml");
+    check_everywhere(&site, &[]);
+    site.write("rows", &timed_lines([1, 2]));
+    gauges.wait_for("starts again");
+    fs::rename(site.path("a"), site.path("b")).unwrap();
+    gauges.wait_for("a is gone");
+    fs::rename(site.path("new.key"), site.path("sensors/3.key")).unwrap();
+    fs::rename(site.path("b"), site.path("a")).unwrap();
+    gauges.wait_for("a: saved number 2 ");
+}
+
+#[test]
+fn a_gauge_judges_its_rain_by_the_newest_rosters_period_from_its_first_row_on() {
+    let site = pilot();
+    enact(&site, "set-gauge 0 --period-s 600 --kinds rain");
+    site.write("own.toml", &site.read("roster.toml"));
+    let gauge = "gauge --roster own.toml --key sensors/0.key --spool spool --columns time,rain";
+    site.run(gauge, "1700000000,1\n");
+    enact(&site, "set-gauge 0 --period-s 2");
+    check_everywhere(&site, &[]);
+    assert_eq!(site.run(gauge, "1700000002,2\n1700000004,3\n").matches("saved number").count(), 2);
 }

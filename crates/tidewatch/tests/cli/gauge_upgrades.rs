@@ -159,6 +159,29 @@ fn rows_that_8bd0aed1_stored_under_keep_repeats_are_not_doubled_when_their_file_
     assert_eq!(logged(&site, 10)[5..], ["1", "1", "2", "3", "4"]);
 }
 
+/// `fixtures/record-import` made it.
+#[test]
+fn a_spool_of_48088cfe_drains_its_import_and_knows_its_rows_again_under_a_new_offset() {
+    let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+    let mut site = unpack(&format!("{fixtures}/spool-197bc41e.tar.gz"));
+    site.shell(&format!("tar -xf {fixtures}/import-48088cfe.tar.gz"));
+    site.start_all();
+    let rows = String::from_iter((2..=6).map(|level| format!("170000000{level},{level}\n")));
+    site.write("live.csv", &format!("time,level\n{rows}"));
+    site.run("gauge --key sensors/1.key --spool imported --file live.csv --declare level.offset=2", "");
+    assert!(site.run("backlog imported", "").starts_with("0 waiting"));
+    let own = || {
+        let lines = site.run("tail --from 0 --once", "");
+        Some(Vec::from_iter(lines.lines().skip(5).map(String::from))).filter(|all| all.len() >= 5_006)
+    };
+    let (old, live): (Vec<_>, Vec<_>) =
+        eventually(|| "all rows".into(), own).into_iter().partition(|line| line.ends_with("(import)"));
+    assert_eq!(old.len(), 5_000);
+    assert!(old.iter().zip(1..).all(|(line, row)| line.contains(&format!("level=1.{row:04} "))));
+    let levels = Vec::from_iter(live.iter().filter_map(|line| Some(line.split_once("level=")?.1)));
+    assert_eq!(levels, ["1.5", "2.5", "3.5", "4.5", "5.5", "8"]);
+}
+
 /// `fixtures/record-spool` made it.
 fn assert_opens_whole(fixture: &str) {
     let mut site = unpack(fixture);

@@ -5,6 +5,7 @@ use tidewatch_follower::state::Clocks;
 
 use crate::changes::{enact, pilot};
 use crate::gates::{ALERT, CLEAR, wait_for_answer};
+use crate::gauge_inputs::readings;
 use crate::gauges::waiting;
 use crate::harness::{Program, Site, eventually};
 
@@ -180,4 +181,51 @@ fn an_import_is_refused_beside_an_input_that_is_no_file_and_is_named_while_it_wa
     let _import = site.spawn(&format!("{GAUGE} old.csv --import"));
     let shown = || Some(site.run("backlog spool", "")).filter(|it| it.contains("level=4.5"));
     assert!(eventually(|| "the row".into(), shown).ends_with("level=4.5  (import)\n"));
+}
+
+#[test]
+fn a_flood_at_the_end_of_an_import_that_reaches_the_present_raises_its_alert() {
+    let (site, _follower) = low_river();
+    let now_s = Clocks::now().time_ms / 1_000;
+    site.write("card.csv", &format!("time,level\n{},1.4\n{},3.9\n", now_s - 7_200, now_s + 1));
+    site.run(&format!("{GAUGE} card.csv --import"), "");
+    wait_for_answer(&site, GATE, ALERT, "");
+    assert_eq!(imports(&site).iter().filter(|&&it| it).count(), 1);
+}
+
+#[test]
+fn an_import_of_another_stations_file_is_refused() {
+    let site = Site::start();
+    for (station, time, options) in [("Weir", 1_700_000_000, ""), ("Ford", 1_600_000_000, " --import")] {
+        site.write("rows.csv", &format!("time,station,level\n{time},{station},1.5\n"));
+        let output = site.output(
+            &format!("{GAUGE} rows.csv --declare time.from=time --declare level.from=level{options}"),
+            "",
+        );
+        assert_eq!(
+            (output.status.success(), output.stdout.is_empty()),
+            (station == "Weir", station == "Ford")
+        );
+    }
+}
+
+/// The logger's totals are of hours. The counter begins anew on the way, under another column.
+#[test]
+fn an_import_adds_no_rain_that_a_live_counter_has_stepped_over_or_will() {
+    let site = Site::start();
+    let first_s = Clocks::now().time_ms / 1_000 - 40 * 3_600;
+    let give = |column: &str, hours: &[u64], options: &str| {
+        let rows = hours.iter().map(|hour| format!("{},{}\n", first_s + 3_600 * hour, 2 * hour));
+        site.write("rain.csv", &format!("time,{column}\n{}", String::from_iter(rows)));
+        let terms =
+            format!("--declare time.from=time --declare rain.from={column} --declare rain.counter=true");
+        site.run(&format!("{GAUGE} rain.csv {terms}{options}"), "");
+    };
+    give("first", &[2, 3, 9], "");
+    give("second", &[12, 15], "");
+    give("card", &Vec::from_iter(0..=18), " --import");
+    site.run("submit --key sensors/0.key --import 2020-02-16T09:00:00Z rain=0", "");
+    give("second", &[20], "");
+    let amounts = readings(&site).into_iter().map(|it| it.measurements[0].to_f64());
+    assert_eq!(amounts.sum::<f64>(), 40.0);
 }

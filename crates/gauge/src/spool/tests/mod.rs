@@ -1,5 +1,6 @@
 mod faults;
 mod later;
+mod memory;
 mod misdated;
 mod quota;
 mod repeats;

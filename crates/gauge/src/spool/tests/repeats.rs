@@ -99,5 +99,5 @@ fn a_correction_that_is_taken_back_leaves_both_values_in_the_log_once() {
     for row in [row(5, 1, true), corrected, row(5, 1, true)] {
         give(&mut spool, message([row])).unwrap();
     }
-    assert_eq!(drain(&mut spool), [5, 6]);
+    assert_eq!(restores::settled(&mut spool), ["1=5", "2=6", "3..=3"]);
 }

@@ -19,13 +19,20 @@ use crate::commands::connect::Connect;
 /// The first and the longest pause before a gauge of a config is started again.
 const RESTART_PAUSES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
 
+/// How long a start waits for the nodes to tell of a newer roster.
+const ROSTER_PATIENCE: Duration = Duration::from_secs(1);
+
+const MOVED: &str = "a new spool would log its rows again, so put it back, or restart the gauge's process if it is renamed or lost";
+
 /// All that it takes to start a gauge, as often as need be.
 struct Job {
     voice: Voice,
     settings: Settings,
-    /// These are read at each start until that succeeds, since their disk may be mounted late.
+    /// These are read at each start, since a new file may be the cure. While one cannot be read, the last holds.
     declaration: Option<Declaration>,
     seed: Option<Seed>,
+    /// Whether it has opened its spool before.
+    has_spool: bool,
     owners: Owners,
     reader: Reader,
 }
@@ -68,7 +75,8 @@ pub(super) async fn sign_all(
         _ => connect.roster()?,
     };
     let keys = Vec::from_iter(seeds.iter().flatten().map(|&seed| SensorSecret::from_seed(seed).public()));
-    let roster = connect.roster_with(roster, &keys).await;
+    // The roster's periods decide what becomes of a gauge's very first rows, before any receipt can tell of a change.
+    let roster = connect.roster_with(connect.roster_within(roster, ROSTER_PATIENCE).await, &keys).await;
     let (reader, mut running) = (connect.reader(roster.clone(), None)?, JoinSet::new());
     for ((voice, settings), seed) in gauges.into_iter().zip(seeds) {
         let job = (|| {
@@ -81,6 +89,7 @@ pub(super) async fn sign_all(
                 settings,
                 declaration: None,
                 seed,
+                has_spool: false,
                 owners: owners.clone(),
                 reader,
             })
@@ -190,15 +199,14 @@ impl Job {
     }
 
     async fn read_files(&mut self) -> anyhow::Result<(Seed, Declaration)> {
-        let (settings, seed, declaration) = (self.settings.clone(), self.seed, self.declaration.clone());
-        let read = move || {
-            (
-                seed.map_or_else(|| read_seed(&settings), Ok),
-                declaration.map_or_else(|| settings.declaration(), Ok),
-            )
-        };
-        let (seed, declaration) = blocking(read).await;
-        let seed = *self.seed.insert(self.owners.claim(seed?, &self.voice).await?);
+        let settings = self.settings.clone();
+        let (seed, declaration) = blocking(move || (read_seed(&settings), settings.declaration())).await;
+        let seed = seed.or_else(|error| self.seed.ok_or(error));
+        let declaration = declaration.or_else(|why| self.declaration.clone().ok_or(why));
+        let seed = self.owners.claim(seed?, &self.voice).await?;
+        if let Some(old) = self.seed.replace(seed).filter(|old| *old != seed) {
+            self.owners.0.lock().await.remove(&old);
+        }
         Ok((seed, self.declaration.insert(declaration.map_err(|why| anyhow!(why))?).clone()))
     }
 
@@ -211,13 +219,16 @@ impl Job {
             tokio::select! { _ = reader.longest() => {}, () = stop.clone() => {} }
         }
         let spool = self.settings.spool.clone().context("it has no spool")?;
+        let has_spool = self.has_spool;
         let open = move || {
+            ensure!(!has_spool || spool.try_exists()?, "{} is gone: {MOVED}", spool.display());
             let teller = voice.clone();
             let flush = move || voice.clone().flush().boxed();
             let opened = Gauge::open(reader, secret, &spool, move |notice| teller.tell(&notice), flush);
             opened.with_context(|| format!("cannot start on {}", spool.display()))
         };
         let gauge = blocking(open).await?;
+        self.has_spool = true;
         if self.settings.pack {
             gauge.pack_backlogs();
         }

@@ -1,0 +1,154 @@
+//! A row is known by the logger's own time and digits, and none that is new is taken for one that came before.
+
+use std::collections::BTreeSet;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::restores::settled;
+use super::*;
+use crate::decode::{Declaration, Decoder, Record};
+
+const CONVERSIONS: [&str; 6] = [
+    "level.range = [-1e6, 1e6]",
+    "level = { unit = 'mm' }",
+    "level = { unit = 'mm', offset = 0.35 }",
+    "level = { unit = 'mm', scale = -1, offset = 7.7 }",
+    "level = { unit = 'in', offset = -2 }",
+    "level = { scale = 0.00123457, offset = 100 }",
+];
+
+/// Gives the spool a download of these seconds and digits, and tells the seconds of all that it then logs.
+fn download(spool: &mut Spool, declaration: &Declaration, rows: &[(u64, u32)]) -> Vec<u64> {
+    let mut decoder = Decoder::new(declaration.clone(), &[]);
+    let line = |&(second, digits): &(u64, u32)| format!("time={},level={digits}\n", 1_700_000_000 + second);
+    let decode = |line: String| decoder.decode(Record::line(line.as_bytes(), crate::now_ms())).rows;
+    let decoded = Vec::from_iter(rows.iter().map(line).flat_map(decode));
+    assert_eq!(decoded.len(), rows.len());
+    give(spool, message(decoded)).unwrap();
+    times(spool).into_iter().map(|time_ms| time_ms / 1_000 - 1_700_000_000).collect()
+}
+
+/// The dates of all the readings that wait, which are then settled.
+fn times(spool: &mut Spool) -> Vec<u64> {
+    let mut times = Vec::new();
+    while let some @ [_, ..] = &spool.hand_out(2048, false).unwrap()[..] {
+        for held in some {
+            spool.settle(held);
+            times.extend(if let Held::Reading { sample, .. } = held { Some(sample.time_ms) } else { None });
+        }
+    }
+    times
+}
+
+#[test]
+fn no_row_is_logged_again_under_another_offset_scale_or_unit_and_each_correction_is() {
+    for seed in 0..60 {
+        let (disk, mut random) = (MemoryDisk::new(), StdRng::seed_from_u64(seed));
+        let mut logger = Vec::new();
+        for life in 0..6 {
+            let (mut spool, before) = (open(&disk), logger.len());
+            let declaration: Declaration = CONVERSIONS.choose(&mut random).unwrap().parse().unwrap();
+            // Before version 4, none was noted.
+            let is_unnoted = seed % 2 == 0;
+            if life > 0 || !is_unnoted {
+                spool.convert_by(declaration.conversion());
+            }
+            let count = random.random_range(5..400);
+            logger
+                .extend((before as u64..).take(count).map(|second| (second, random.random_range(100..900))));
+            let mut new = Vec::from_iter(logger[before..].iter().map(|it| it.0));
+            if life > 1 && !is_unnoted {
+                logger[before - 1].1 += 1_001;
+                new.insert(0, before as u64 - 1);
+            }
+            let first = if is_unnoted { 0 } else { random.random_range(0..before.max(1)) };
+            assert_eq!(download(&mut spool, &declaration, &logger[first..]), new, "seed {seed}, life {life}");
+            spool.flush().unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_row_of_an_unnoted_conversion_is_corrected_among_rows_that_agree_and_set_aside_if_it_comes_alone() {
+    let (disk, declaration) = (MemoryDisk::new(), CONVERSIONS[2].parse::<Declaration>().unwrap());
+    let mut spool = open(&disk);
+    download(&mut spool, &declaration, &[(0, 500), (1, 510), (2, 520)]);
+    spool.convert_by(declaration.conversion());
+    assert_eq!(download(&mut spool, &declaration, &[(0, 500), (1, 910), (2, 520)]), [1]);
+    assert_eq!(download(&mut spool, &declaration, &[(2, 920), (3, 530)]), [3]);
+    assert!(read(&disk, skipped::FILE).ends_with(b",level=1.27\n"));
+}
+
+/// Its clock is reset now and then, each time to other dates, and downloads come in either order and in many reads.
+#[test]
+fn no_new_row_is_lost_to_a_memory_that_is_full() {
+    for seed in 0..12 {
+        let (disk, mut random) = (MemoryDisk::new(), StdRng::seed_from_u64(seed));
+        let mut spool = Spool { remembered_pages_max: 6, ..open(&disk) };
+        let (mut given, mut logged, mut next) = (BTreeSet::new(), Vec::new(), 900_000);
+        for download in 0..8 {
+            if random.random_ratio(1, 3) {
+                next = 100_000 * (8 - download);
+            }
+            let mut seconds = Vec::from_iter(next..next + random.random_range(1..4_000));
+            next += seconds.len() as i32;
+            // Some rows are missing for good.
+            seconds.retain(|second| second / 50 % 7 != 3);
+            if random.random() {
+                seconds.reverse();
+            }
+            for read in seconds.chunks(100) {
+                let rows = Vec::from_iter(read.iter().map(|&second| row(second, 1, true)));
+                given.extend(rows.iter().map(|row| row.sample.time_ms));
+                give(&mut spool, message(rows)).unwrap();
+                logged.extend(times(&mut spool));
+            }
+        }
+        logged.sort_unstable();
+        assert!(logged.into_iter().eq(given), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_correction_that_is_taken_back_is_named_and_puts_the_newest_row_in_doubt() {
+    let (mut spool, mut corrected) = (open(&MemoryDisk::new()), row(5, 1, true));
+    corrected.sample.measurements[0].value = 1;
+    for _ in 0..2 {
+        give(&mut spool, message([row(5, 1, true), corrected.clone()])).unwrap();
+    }
+    assert_eq!(settled(&mut spool), ["1=5", "2=1"]);
+    give(&mut spool, message([row(5, 1, true)])).unwrap();
+    assert_eq!(settled(&mut spool), ["3..=3"]);
+    assert!(matches!(spool.notices.last(), Some(Notice::TakenBack(value, _)) if value.value == 5));
+}
+
+/// The rules count no import, so they lack its rain.
+#[test]
+fn imported_rain_fills_no_hole_between_live_amounts() {
+    let mut spool = open(&MemoryDisk::new());
+    spool.rain = "rain.period = '1s'".parse::<Declaration>().unwrap().rain();
+    for (second, are_imported) in [(0, false), (1, true), (2, true), (3, false)] {
+        let mut amount = row(second, 1, true);
+        amount.sample.measurements[0].kind = Kind::RAIN;
+        let mut message = message([amount]);
+        message.rows.are_imported = are_imported;
+        give(&mut spool, message).unwrap();
+    }
+    assert_eq!(settled(&mut spool), ["1=0", "2=1", "3=2", "4..=4", "5=3"]);
+}
+
+#[test]
+fn the_newest_rows_of_a_backlog_are_those_with_the_latest_dates_if_they_came_newest_first() {
+    for is_reversed in [false, true] {
+        let (mut spool, mut seconds) = (open(&MemoryDisk::new()), Vec::from_iter(300..330));
+        take(&mut spool, 0..300, true).unwrap();
+        if is_reversed {
+            seconds.reverse();
+        }
+        give(&mut spool, message(seconds.into_iter().map(|second| row(second, 1, true)))).unwrap();
+        let newest = BTreeSet::from_iter(spool.newest_waiting(16).iter().map(|it| it.measurements[0].value));
+        assert!(newest.len() == 16 && newest.is_superset(&(318..330).collect()), "{newest:?}");
+    }
+}
