@@ -152,3 +152,21 @@ fn the_newest_rows_of_a_backlog_are_those_with_the_latest_dates_if_they_came_new
         assert!(newest.len() == 16 && newest.is_superset(&(318..330).collect()), "{newest:?}");
     }
 }
+
+/// A node holds 16 previews of a gauge, so in an outage no follower sees the sum of a longer download.
+#[test]
+#[should_panic(expected = "rain is left out of the previews")]
+fn known_issue_the_previews_of_a_download_of_over_16_rows_lack_some_of_its_rain() {
+    let mut spool = open(&MemoryDisk::new());
+    spool.rain = "rain.period = '1s'".parse::<Declaration>().unwrap().rain();
+    let amount = |second| {
+        let measurements = vec!["rain=1".parse().unwrap()];
+        Row::new(Sample { measurements, ..row(second, 1, true).sample }, true)
+    };
+    give(&mut spool, message((0..30).map(amount))).unwrap();
+    let previews = spool.newest_waiting(tidewatch_client::api::UNSEALED_EACH_MAX);
+    assert!(
+        previews.iter().map(|it| it.measurements[0].value).sum::<i32>() == 30,
+        "rain is left out of the previews"
+    );
+}
