@@ -213,9 +213,9 @@ fn a_download_that_a_followed_file_has_missed_leaves_a_gap_though_the_gauge_was_
     }
 }
 
-/// It has its first date, so the rules count it in place of the first amount.
+/// The logger has corrected nothing.
 #[test]
-fn rain_that_is_read_again_under_another_scale_is_named_as_a_correction() {
+fn rain_that_is_read_again_under_another_scale_is_not_logged_again_beside_a_new_value() {
     let site = Site::start();
     site.write("rows", "When,Stage (m),Precip (mm)\n1700000000,1,2\n");
     let words = format!("{GAUGE} --file rows --declaration weir.toml");
@@ -223,10 +223,9 @@ fn rain_that_is_read_again_under_another_scale_is_named_as_a_correction() {
     site.write("weir.toml", declaration);
     site.run(&words, "");
     site.write("weir.toml", &format!("{declaration}\nrain.scale = 2\nlevel.from = 'Stage (m)'"));
-    let said = complaints(&site, &words);
-    assert!(said.contains("signing rain=4 for 2023-11-14T22:13:20Z, though another value"), "{said}");
-    site.run(&words, "");
+    assert_eq!([site.run(&words, ""), site.run(&words, "")].map(|said| said.lines().count()), [1, 0]);
     assert_eq!(logged(&site, 2), ["2", "1"]);
+    assert_eq!(site.run("tail --from 0 --once", "").matches("rain=").count(), 1);
 }
 
 /// Each run ends as soon as its row is saved, and must have told of the loss by then.
