@@ -17,6 +17,7 @@ mod fleet;
 mod hand_in;
 mod last_seal;
 pub mod list;
+mod look_up;
 mod migrate;
 mod mqtt;
 mod notice;
@@ -128,6 +129,7 @@ pub struct Gauge {
     /// Since when the next row to hand in cannot be read.
     unreadable_since: Option<Instant>,
     inquiry: Inquiry,
+    look_up: look_up::LookUp,
     /// Whether the input has had rows that were stored before.
     has_passed_over: bool,
     confirmations: confirmations::Confirmations,
@@ -173,6 +175,7 @@ impl Gauge {
             asking: Arc::default(),
             unreadable_since: None,
             inquiry: Inquiry::default(),
+            look_up: Default::default(),
             has_passed_over: false,
             confirmations: Default::default(),
             unkept_seal: None,

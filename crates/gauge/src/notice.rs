@@ -34,6 +34,9 @@ const NOT_OLD: &str = "they are recent, and later than the gauge's last, so they
 const TAKEN_BACK: &str = "it was logged, and then corrected. If this is no old download, and the correction was wrong, the log \
     has the wrong value for that time";
 
+const NOT_LOOKED_UP: &str = "this spool is new, and cannot read the log, so its old rows are imported though they may be there \
+    already: on a private log, give the gauge a token";
+
 const SET_BACK: &str = "more rows wait than the gauge's allowance can carry at once: signing the newest first, behind a gap, \
     and the earlier ones afterwards as an import, which moves no gate";
 
@@ -100,6 +103,10 @@ pub enum Notice {
     NotOld(Timestamp),
     /// This value has come again without the one that corrected it, and is passed over. It is said once.
     TakenBack(Measurement, Timestamp),
+    /// So many rows of a spool that has replaced another are in the log already, and are passed over.
+    LookedUp(u64),
+    /// The log cannot be read to find out, so such rows are signed as an import.
+    NotLookedUp(ReadError),
     /// A backlog is more than the allowance can carry, so its earliest rows go later, as an import. It is said once.
     SetBack,
     /// So many old rows are to be signed, which takes about this long under the gauge's allowance.
@@ -197,6 +204,10 @@ impl fmt::Display for Notice {
             Self::Counted(time) => write!(f, "passing over imported rain, such as that of {time}: {COUNTED}"),
             Self::NotOld(time) => write!(f, "signing rows such as that of {time} as readings: {NOT_OLD}"),
             Self::TakenBack(value, time) => write!(f, "passing over {value} for {time}: {TAKEN_BACK}"),
+            Self::LookedUp(count) => {
+                write!(f, "passing over {count} rows, which the log has from another spool")
+            }
+            Self::NotLookedUp(error) => write!(f, "{NOT_LOOKED_UP}: {error}"),
             Self::SetBack => f.write_str(SET_BACK),
             Self::OldRows(rows, time) => {
                 write!(f, "{rows} old rows will take about {} {OLD_ROWS}", roughly(*time))

@@ -143,7 +143,8 @@ impl Gauge {
     }
 
     /// Says how long old rows will take, if that is long, and again whenever they have doubled.
-    fn tell_of_old(&mut self, told: &mut u64) {
+    fn mind_old(&mut self, told: &mut u64) {
+        self.look_up();
         let Old { rows, expected, time, .. } = self.counts.old;
         if rows == 0 {
             *told = 0;
@@ -164,7 +165,7 @@ impl Gauge {
                 self.mind_confirmations();
                 self.hand_in().await?;
                 self.inquire(!inlet.is_open, is_held_up);
-                self.tell_of_old(&mut told_old);
+                self.mind_old(&mut told_old);
             }
             let is_drained = asking.is_none() && self.counts.waiting == 0;
             let is_idle = is_drained && inlet.no_room.is_none();
@@ -197,6 +198,7 @@ impl Gauge {
                     }
                 }
                 () = self.confirmations.answer() => self.tell_of_confirmations(),
+                answer = self.look_up.answer() => self.take_logged(answer).await?,
                 answer = self.inquiry.answer() => self.take_answer(answer, !inlet.is_open).await?,
                 () = sleep_until(retry_at), if !is_idle || has_old => {
                     retry_at = Instant::now() + RETRY_PERIOD;

@@ -238,7 +238,7 @@ impl State {
     }
 }
 
-fn key(it: &Measurement) -> Key {
+pub(super) fn key(it: &Measurement) -> Key {
     let (mut value, mut exponent) = (it.value, if it.value == 0 { 0 } else { i16::from(it.exponent) });
     while value != 0 && value % 10 == 0 {
         value /= 10;

@@ -60,6 +60,8 @@ pub(crate) struct Old {
     /// Whether some of them have come since the start, and whether some came with a live input.
     pub(crate) has_new: bool,
     pub(crate) has_unstated: bool,
+    /// Whether they wait to be looked for in the log.
+    pub(crate) may_be_logged: bool,
 }
 
 /// Of a backlog, the rows that are before both of these are old.
@@ -67,6 +69,8 @@ pub(crate) struct Old {
 struct Cut {
     time_ms: u64,
     row: u64,
+    /// So are those before this one that a lost spool may have had.
+    inherited: u64,
 }
 
 impl Default for Pace {
@@ -95,12 +99,19 @@ impl Spool {
         let (hot, pace) = (&self.state.hot, &self.pace);
         let rows = hot.later.count();
         let expected = rows + if pace.is_importing || pace.is_rising { pace.to_come } else { 0 };
-        let time = pace.cost.filter(|_| rows > 0).map(|cost| {
+        let time = pace.cost.filter(|_| rows > 0 && !hot.may_be_logged).map(|cost| {
             let (mut credit, now) = (hot.credit.clone(), (pace.clock)());
             credit.wake(cost, now);
             credit.time_for(expected, cost, now)
         });
-        Old { rows, expected, time, has_new: pace.has_set_back, has_unstated: hot.later.has_unstated }
+        Old {
+            rows,
+            expected,
+            time,
+            has_new: pace.has_set_back,
+            has_unstated: hot.later.has_unstated,
+            may_be_logged: hot.may_be_logged,
+        }
     }
 
     /// Takes the last rows that are to be stored, for what they show of those to come.
@@ -123,7 +134,10 @@ impl Spool {
         }
         let now = (self.pace.clock)();
         let all = queue.waiting() + self.pace.to_come;
-        let cut = (all > self.spare(next, now) || next.hot.later.count() > 0).then(|| self.cut(next, now));
+        let inherited = self.end_of_inherited(next, self.pace.is_rising && self.pace.to_come > 0);
+        let is_short = all <= self.spare(next, now) && next.hot.later.count() == 0;
+        let is_inherited = inherited > next.hot.queue.unnumbered.start;
+        let cut = (!is_short || is_inherited).then(|| self.cut(next, now, inherited));
         loop {
             let wanted = limit.map_or(PACKED_MAX, |it| it.saturating_sub(next.hot.queue.numbered_count()));
             let live = cut.map_or(wanted, |cut| self.set_back(next, cut, wanted));
@@ -158,17 +172,19 @@ impl Spool {
 
     /// If the backlog is more than can pass at once, half of the credit goes to its latest dates. A quarter goes to its
     /// last rows, whatever their dates, since the logger's clock may have been reset.
-    fn cut(&self, state: &State, now: Moment) -> Cut {
+    fn cut(&self, state: &State, now: Moment, inherited: u64) -> Cut {
         let (queue, pace) = (&state.hot.queue, &self.pace);
         let most = pace.cost.map_or(u64::MAX, |cost| state.hot.credit.most(cost, now));
         let (numbered, newer) = (queue.numbered_count(), if pace.is_rising { pace.to_come } else { 0 });
         if queue.waiting() + newer <= most {
-            return Cut::default();
+            return Cut { inherited, ..Cut::default() };
         }
-        let live = state.rows_within(&self.mirror, queue.unnumbered.clone()).filter_map(|(_, row)| row);
+        let live = state
+            .rows_within(&self.mirror, queue.unnumbered.start.max(inherited)..queue.unnumbered.end)
+            .filter_map(|(_, row)| row);
         let mut dates = Vec::from_iter(live.filter(|row| !row.is_import()).filter_map(|row| row.date()));
         if numbered + dates.len() as u64 + newer <= most {
-            return Cut::default();
+            return Cut { inherited, ..Cut::default() };
         }
         let free = most.saturating_sub(numbered);
         // Rows that are all earlier than one that has its number are no news.
@@ -181,6 +197,7 @@ impl Spool {
         Cut {
             time_ms: time_ms.min(now.date_ms().saturating_sub(PRESENT_MS)),
             row: queue.unnumbered.end.saturating_sub(last_rows),
+            inherited,
         }
     }
 
@@ -188,10 +205,14 @@ impl Spool {
     fn set_back(&self, next: &mut State, cut: Cut, wanted: u64) -> u64 {
         let (before, mut live) = (next.clone(), 0);
         for (at, row) in before.rows_within(&self.mirror, before.hot.queue.unnumbered.clone()) {
-            let Hot { queue, later, first_steps, .. } = &mut next.hot;
+            let Hot { queue, later, first_steps, inherited_ms, may_be_logged, .. } = &mut next.hot;
             let is_import = row.as_ref().is_some_and(Stored::is_import);
-            let is_early = row.as_ref().and_then(Stored::date).is_some_and(|date| date < cut.time_ms);
-            let is_old = is_import
+            let date = row.as_ref().and_then(Stored::date);
+            let is_early = date.is_some_and(|date| date < cut.time_ms);
+            let is_inherited = date.is_some() && date <= *inherited_ms;
+            // The rules lack nothing by these.
+            let is_no_news = is_import || is_inherited && at < cut.inherited;
+            let is_old = is_no_news
                 || at < cut.row && is_early && !first_steps.contains(&at)
                 || at < cut.row && later.has_gap && live == 0 && row == Some(Stored::GAP);
             if is_old && live > 0 || live >= wanted {
@@ -200,11 +221,12 @@ impl Spool {
                 live += 1;
                 continue;
             }
-            if let Some(last) = queue.last.filter(|_| !is_import && !later.has_gap) {
+            if let Some(last) = queue.last.filter(|_| !is_no_news && !later.has_gap) {
                 queue.push(Run::void(last + 1..last + 2));
                 later.has_gap = true;
             }
             later.has_unstated = later.has_unstated && !later.parts.is_empty() || !self.pace.is_importing;
+            *may_be_logged |= is_inherited;
             later.add(at);
             queue.unnumbered.start += 1;
         }
@@ -227,7 +249,12 @@ impl Spool {
     /// Gives the next old rows their numbers, if their turn has come.
     pub(super) fn number_old(&mut self, packs: bool) -> io::Result<()> {
         let (queue, left) = (&self.state.hot.queue, self.state.hot.later.count());
-        if left == 0 || queue.last.is_none() || !queue.unnumbered.is_empty() || self.pace.batch.is_some() {
+        if left == 0
+            || queue.last.is_none()
+            || !queue.unnumbered.is_empty()
+            || self.pace.batch.is_some()
+            || self.state.hot.may_be_logged
+        {
             return Ok(());
         }
         let now = (self.pace.clock)();
@@ -335,6 +362,11 @@ impl Spool {
     /// Takes the log's last entry at a start, if the spool has not signed it.
     pub(super) fn note_foreign(&mut self, last: Option<&Entry>, is_new: bool) {
         let (credit, now) = (&mut self.state.hot.credit, (self.pace.clock)());
+        if let Some(last) = last.filter(|_| is_new) {
+            let live = last.readings().last().filter(|it| !it.is_import()).map(|it| it.time_ms);
+            self.state.hot.inherited_ms =
+                live.filter(|&date| date <= now.date_ms() + PRESENT_MS).or(Some(u64::MAX));
+        }
         match (last, self.pace.cost) {
             (Some(last), Some(cost)) => credit.meet(last, is_new, cost, now),
             (None, Some(_)) if is_new && self.state.hot.queue.logged == 0 => credit.begin(now),

@@ -117,6 +117,10 @@ pub(super) struct Hot {
     pub(super) let_go: Forgotten,
     /// The times whose rain was in the steps of earlier counters.
     pub(super) counted: Vec<Span>,
+    /// The date up to which the log may have had rows when this spool was new, and whether any such are set back and have not
+    /// been [looked for](super::inherited).
+    pub(super) inherited_ms: Option<u64>,
+    pub(super) may_be_logged: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

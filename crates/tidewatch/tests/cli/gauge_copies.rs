@@ -1,6 +1,6 @@
 //! `tidewatch gauge` with rain, on a spool that is new or is an old copy.
 
-use crate::gauges::{GAUGE, complaints, logged, restart_nodes, timed};
+use crate::gauges::{GAUGE, complaints, logged, restart_nodes, timed, timed_lines};
 use crate::harness::{Site, eventually};
 
 fn counter() -> String {
@@ -126,4 +126,34 @@ fn an_outage_at_its_start_costs_a_true_spool_no_step_behind_other_rows() {
     gauge.wait_for("waiting on disk");
     restart_nodes(&mut site);
     assert_eq!(logged(&site, 4), ["1", "7", "31", "8"]);
+}
+
+/// The file takes many reads, and the lost spool had missed one of its rows.
+#[test]
+fn a_new_spool_logs_only_those_rows_of_its_file_that_the_log_lacks() {
+    let site = Site::start();
+    let give = |seconds: &mut dyn Iterator<Item = u64>| {
+        let rows = seconds.map(|second| format!("{},1.{second}\n", 1_700_000_000 + second));
+        site.write("rows.csv", &format!("time,level\n{}", String::from_iter(rows)));
+        site.run(&format!("{GAUGE} --file rows.csv --pack"), "").lines().count()
+    };
+    assert_eq!(give(&mut (0..20_000).filter(|&second| second != 77)), 19_999);
+    std::fs::remove_dir_all(site.path("spool")).expect("a spool");
+    assert_eq!(give(&mut (0..20_002)), 3);
+    assert_eq!(give(&mut (1..20_003)), 1);
+}
+
+#[test]
+#[should_panic(expected = "a row is logged twice")]
+fn known_issue_an_old_copy_of_a_spool_logs_a_files_later_rows_again() {
+    let site = Site::start();
+    let give = |last: usize| {
+        site.write("rows.csv", &timed_lines(1..=last));
+        site.run(&format!("{GAUGE} --file rows.csv"), "").lines().count()
+    };
+    give(1);
+    site.shell("cp -r spool copy");
+    give(2);
+    site.shell("rm -r spool; mv copy spool");
+    assert!(give(3) == 1, "a row is logged twice");
 }

@@ -92,6 +92,10 @@ impl World {
     }
 
     fn tick(&mut self) {
+        // The log is private.
+        if self.spool.counts().old.may_be_logged {
+            self.spool.pass_over(&Logged::default()).unwrap();
+        }
         let (now_ms, per_ms) = (self.now() + TICK_MS, f64::from(self.per_hour) / 3_600_000.0);
         self.in_flight
             .extend(self.spool.hand_out(2048 - self.in_flight.len().min(2048) as u64, false).unwrap());
