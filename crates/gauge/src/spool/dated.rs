@@ -125,6 +125,7 @@ impl Known {
         if !row.is_dated {
             return Verdict::New(row);
         }
+        self.values.entry(time).or_default();
         row.sample.measurements.retain(|it| {
             let same = self.same_as(time, it);
             match same.filter(|&same| Some(same) != self.stored(time, it.kind).next_back()) {
