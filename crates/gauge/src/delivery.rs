@@ -1,12 +1,14 @@
 //! What a source hands to the gauge. Deliveries are committed in their order, and each one whole or not at all.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use tidewatch_mqtt::link;
+use tidewatch_proof::Kind;
 
 use crate::Notice;
 use crate::decode::{BadInput, Declaration, Decoded, Decoder, Lost, Row, SetAside};
-use crate::source::{Lead, Live};
+use crate::source::Lead;
 
 /// The most rows that a source reads ahead of a gauge that cannot store them: 36 hours at one every 2 s.
 pub(crate) const AHEAD_MAX: usize = 65_536;
@@ -94,6 +96,15 @@ pub(crate) struct Saved {
     pub(crate) session: Vec<u8>,
     pub(crate) lead: Lead,
     pub(crate) live: Live,
+}
+
+/// What the gauge's live inputs have accounted for.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Live {
+    /// The date of each kind's newest live row.
+    pub(crate) newest_ms: BTreeMap<Kind, u64>,
+    /// The times whose rain is in a live counter's steps, or will be in its next.
+    pub(crate) counted_ms: Vec<RangeInclusive<u64>>,
 }
 
 impl Saved {

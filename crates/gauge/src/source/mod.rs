@@ -39,7 +39,6 @@ pub(crate) use self::modbus::{Device, Every, Register};
 use self::named_pipe::NamedPipe;
 pub(crate) use self::old_cursor::OldCursor;
 pub(crate) use self::outlet::Outlet;
-pub(crate) use self::past::Live;
 use self::pump::Pump;
 use self::reads::Reads;
 use self::stream::Stream;

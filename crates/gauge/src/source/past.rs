@@ -1,25 +1,13 @@
 //! An import shares its gauge's counter, and never takes the present for the past.
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
-
 use tidewatch_proof::Kind;
 
 use crate::decode::{Lost, Row};
-use crate::delivery::Rows;
+use crate::delivery::{Live, Rows};
 
 const HOUR_MS: u64 = 3_600_000;
 /// How far from the gauge's clock a row is news if it is later than the last live one: a daily gauge's period, and a wrong zone.
 const NEWS_MS: u64 = 26 * HOUR_MS;
-
-/// What the gauge's live inputs have accounted for.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct Live {
-    /// The date of each kind's newest live row.
-    pub(crate) newest_ms: BTreeMap<Kind, u64>,
-    /// The times whose rain is in a live counter's steps, or will be in its next.
-    pub(crate) counted_ms: Vec<RangeInclusive<u64>>,
-}
 
 /// An import's rows.
 pub(super) struct Divided {

@@ -6,8 +6,7 @@ use super::old_records::Suspect;
 use super::rows::{Span, Stored};
 use super::state::State;
 use crate::decode::{Decoder, Row, Sample};
-use crate::delivery::{Delivery, Saved};
-use crate::source::Live;
+use crate::delivery::{Delivery, Live, Saved};
 
 /// The most earlier counters whose times are kept apart. The earliest are joined.
 const COUNTERS_MAX: usize = 8;
