@@ -11,7 +11,7 @@ use tidewatch_proof::{
     ArchiveRecord, Authority, Holder, NodePublic, NodeRecord, Roster, RosterFile, SensorRecord, redact,
     secret_file,
 };
-use tidewatch_store::{FolderDisk, Owner, Store};
+use tidewatch_store::{FolderDisk, Inspection, Owner, Store};
 
 use crate::node::memo_path;
 use crate::stamps::{self, Stamps};
@@ -154,10 +154,23 @@ pub fn accept_move(node: &Node) -> Result<()> {
     if !fs::read_dir(data).map_err(Error::file(data))?.flatten().any(|it| it.path().is_file()) {
         return Err(Error::file(data)("the folder is empty. Move the node's files there first"));
     }
-    let (mut store, recovered) = Store::open(node.disk()?, node.owner()).map_err(Error::file(data))?;
+    let disk = node.disk()?;
+    check_copy(node).map_err(Error::file(data))?;
+    let (mut store, recovered) = Store::open(disk, node.owner()).map_err(Error::file(data))?;
     Stamps::read(node, &store)
         .and_then(|it| it.accept_move(&mut store, &recovered))
         .map_err(Error::file(data))
+}
+
+/// Reads the whole log, since the operator is about to delete the folder that it was copied from.
+fn check_copy(node: &Node) -> std::result::Result<(), String> {
+    let advice = "Keep the old folder, and copy the whole of it again. If that is damaged too, let its node mend it first";
+    let disk = FolderDisk::read_only(&node.config.data).map_err(|why| why.to_string())?;
+    let mut log = Inspection::open(disk, &node.roster.params()).map_err(|why| format!("{why}. {advice}"))?;
+    match log.find_map(|piece| piece.err()) {
+        Some(lacked) => Err(format!("its log is cut short or damaged at index {}. {advice}", lacked.start)),
+        None => Ok(()),
+    }
 }
 
 pub(crate) fn first_journal(roster: &Roster, keys: &NodePublic, data: &Path) -> Result<()> {

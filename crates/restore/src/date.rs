@@ -1,6 +1,6 @@
 //! A restore's date, which must outdo that of every earlier try.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use jiff::Timestamp;
 use tidewatch_follower::export::timestamp;
 
@@ -40,7 +40,7 @@ pub(crate) fn date(last: u32, given: Option<Timestamp>, logged: u64) -> anyhow::
 
 /// Fails if a date lies ahead by a voter's own clock. No later try could void the receipts of such a restore.
 pub(crate) fn check_date(date: u32) -> anyhow::Result<()> {
-    let now = u64::try_from(Timestamp::now().as_second()).unwrap_or(0);
+    let now = now();
     ensure!(
         u64::from(date) <= now + AHEAD_S_MAX,
         "the restore is dated {}, and this machine's clock says {}. Set the clock that is wrong. If that is the one where \
@@ -49,4 +49,35 @@ pub(crate) fn check_date(date: u32) -> anyhow::Result<()> {
         timestamp(1000 * now)
     );
     Ok(())
+}
+
+/// Fails if the valley has been restored or has logged since an offer was made, so that its disk may hold more by now. A
+/// time that lies ahead by this machine's clock shows nothing.
+pub(crate) fn check_age(name: &str, made_at: u64, restored_at: u32, logged: u64) -> anyhow::Result<()> {
+    let times = [u64::from(restored_at), logged.saturating_sub(AHEAD_S_MAX)];
+    let Some(later) = times.into_iter().find(|it| (made_at..now()).contains(it)) else { return Ok(()) };
+    bail!(
+        "{name} was made at {}, and the valley was still in use after {}, so that node's disk may hold more. Make its offer \
+         again, or leave this one out. If it is new, set the clock of the machine that made it",
+        timestamp(1000 * made_at),
+        timestamp(1000 * later)
+    )
+}
+
+/// In seconds since 1970.
+pub(crate) fn now() -> u64 {
+    u64::try_from(Timestamp::now().as_second()).unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_offer_is_old_once_the_log_has_gone_on_unless_that_time_lies_ahead() {
+        let (now, hour) = (now(), 3600);
+        let is_old = |made_at, logged| check_age("it", made_at, 0, logged).is_err();
+        assert!(is_old(now - 2 * hour, now - hour));
+        assert!(!is_old(now - hour, now - 2 * hour) && !is_old(now - 10, now) && !is_old(now, now + hour));
+    }
 }

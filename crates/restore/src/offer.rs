@@ -6,6 +6,7 @@ use std::{fs, io};
 
 use anyhow::{Context, anyhow};
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewatch_follower::export::timestamp;
 use tidewatch_node::Node;
 use tidewatch_proof::merkle::{self, Frontier};
 use tidewatch_proof::{Entry, Hash, Roster, Seal, Snapshot, Transition};
@@ -14,9 +15,10 @@ use tidewatch_protocol::{Log, PIECE_ENTRIES, Recovered, RosterKeys, replay_journ
 use tidewatch_store::{FolderDisk, Store};
 
 use crate::changes::{after, in_folder};
+use crate::date::now;
 use crate::folder::{self, Note};
 
-const PREFIX: &str = "tidewatch-offer-2 ";
+const PREFIX: &str = "tidewatch-offer-3 ";
 /// An offer has about so much of its log's end. That spans what an archive or another disk usually lacks.
 const RECENT_BYTES: usize = 16 << 20;
 
@@ -30,6 +32,8 @@ pub struct Offer {
     /// The node's public key.
     pub(crate) key: [u8; 32],
     pub(crate) nonce: Hash,
+    /// When it was made, in seconds since 1970 by its machine's clock. Nothing proves this.
+    pub(crate) made_at: u64,
     /// The changes of the roster in its folder.
     pub(crate) changes: Vec<Transition>,
     /// The entries in its log, and their end, if a seal proves that.
@@ -48,7 +52,7 @@ impl Offer {
         let nonce = *note.nonce.get_or_insert_with(rand::random);
         note.write(node)?;
         let (network, key) = (node.roster.params().network, node.secret.public().key);
-        let empty = Self { network, key, nonce, ..Self::default() };
+        let empty = Self { network, key, nonce, made_at: now(), ..Self::default() };
         let Some(disk) = disk else { return Ok(empty) };
 
         let (mut store, mut records) = folder::open(node, disk)?;
@@ -67,6 +71,11 @@ impl Offer {
     /// Locks a node's data folder, if it has one.
     pub fn disk_of(node: &Node) -> tidewatch_node::Result<Option<FolderDisk>> {
         node.config.data.exists().then(|| node.disk()).transpose()
+    }
+
+    /// Its size and its age, in words.
+    pub fn describe(&self) -> String {
+        format!("{} entries, offered at {}", self.size, timestamp(self.made_at.saturating_mul(1000)))
     }
 
     /// As one line.

@@ -9,7 +9,7 @@ use tidewatch_archive::{Archive, Place};
 use tidewatch_proof::{Change, ChangeText, Hash, Head, LogTime, NodeId, Roster};
 
 use crate::changes::{after, date_of};
-use crate::date::date;
+use crate::date::{check_age, date};
 use crate::end::End;
 use crate::source::best_source;
 use crate::{Named, Notice, survivors};
@@ -55,6 +55,8 @@ impl Plan {
         let (end, heads, lost) = best.extend(roster, offers)?;
         let (size, (_, mark)) = (end.tree().size(), end.state()?);
         survivors::check(roster, size, ignored).await?;
+        let (restored_at, logged) = (roster.params().restored_at, mark.time.seconds().unwrap_or(0));
+        offers.iter().try_for_each(|(name, it)| check_age(name, it.made_at, restored_at, logged))?;
         let absent = check_offers(roster, offers, size)?;
         let (held, nonces) = (best.size().min(size), offers.iter().map(|(_, offer)| offer.nonce).collect());
         let (time, source, roster) = (mark.time, best.name, roster.clone());

@@ -266,3 +266,21 @@ fn begin_again_by(commands: &[&str]) {
     site.start_node(0);
     assert!(site.wait_for_status(0, |_| true).protocol.journal_lost);
 }
+
+#[test]
+fn a_copy_whose_log_is_cut_short_or_missing_is_not_accepted() {
+    let mut site = Site::start();
+    crate::archives::load(&site, 600);
+    site.wait_for_status(0, |it| it.status.log_size > 600);
+    site.node(0).stop();
+    shell(&site, 0, "mv data old");
+    for flaw in ["truncate -s 9000 data/log-*.entries", "rm data/log-*", "rm data/checkpoint.*"] {
+        shell(&site, 0, &format!("rm -rf data; cp -a old data; {flaw}"));
+        assert!(
+            site.fail("accept-move --config node-0/node.toml", "").contains("Keep the old folder"),
+            "{flaw}"
+        );
+    }
+    shell(&site, 0, "rm -r data; cp -a old data");
+    site.run("accept-move --config node-0/node.toml", "");
+}

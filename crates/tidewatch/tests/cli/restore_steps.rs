@@ -283,3 +283,15 @@ fn an_unsigned_change_that_was_left_behind_joins_no_other_unasked() {
     let shown = site.run("roster set-gauge 5 --name ford --resume", "");
     assert!(shown.contains("gauge-3") && shown.contains("ford"), "{shown}");
 }
+
+#[test]
+fn an_offer_from_before_the_last_restore_stands_for_no_disk() {
+    let (mut site, _) = crippled(pilot());
+    site.restore(&[]);
+    site.submit(1, "level=1");
+    site.nodes.fill_with(|| None);
+    assert!((0..3).all(|node| step(&site, "offer", node, "")));
+    let propose = format!("restore propose{}", outputs(&site, "offer"));
+    assert!(site.fail(&format!("{propose} offer-3.txt"), "").contains("offer-3.txt was made at"));
+    assert!(site.run(&propose, "").contains("There is no offer from node 3"));
+}

@@ -84,6 +84,7 @@ impl Args {
                 head.size
             )
         }));
+        lines.extend(offers.iter().map(|(name, offer)| format!("{name} has {}.", offer.describe())));
         if !absent.is_empty() {
             lines.push(format!(
                 "There is no offer from node {}. Add any whose disk is left.",
