@@ -67,7 +67,7 @@ pub(super) async fn state_proof(
 ///
 /// A new archive can begin there, whatever is lost before it.
 #[utoipa::path(get, path = path::FLOOR, tag = "read", responses(
-    (status = 200, description = "The snapshot, as an archive's segment has it", content_type = "application/octet-stream", body = Vec<u8>),
+    (status = 200, description = "The snapshot, as an archive's segment has it", content_type = "application/octet-stream"),
     (status = 404, description = "The node has dropped nothing, or has not kept that snapshot", body = Problem), Otherwise,
 ))]
 pub(super) async fn floor(State(api): State<Arc<Api>>, _: NoQuery) -> Result<Response, Failure> {
