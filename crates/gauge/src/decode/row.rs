@@ -303,6 +303,20 @@ impl Pass<'_> {
             rule.check_unit(kind, unit, !has_known && had_known.get(&(kind, 0)) == Some(&declared))
                 .map_err(|why| why + cure)?;
         }
+        // A scale with no unit is for whichever the input named first.
+        let own = [cell.unit, unit].into_iter().flatten().find_map(|it| Some((it, Unit::leading(it, kind)?)));
+        if let (None, Some(scale), Some((text, (factor, unit)))) = (rule.unit, rule.scale, own) {
+            let [scale, unit] = [scale.0.to_string(), format!("{factor} {}", unit.name())]
+                .map(|it| digest(&[it.as_bytes()]) as u16);
+            if had_known.insert((kind, 1), scale) != Some(scale) {
+                had_known.insert((kind, 2), unit);
+            } else if had_known.get(&(kind, 2)) != Some(&unit) {
+                return Err(format!(
+                    "the input has it in {}, and had another unit before: declare its `unit`, or a new `scale`",
+                    quoted(text)
+                ));
+            }
+        }
         had_known.extend(has_known.then_some(((kind, 0), declared)));
         let added = &self.state.added;
         let has_own = [cell.unit, unit].into_iter().flatten().any(|it| Unit::leading(it, kind).is_some());

@@ -74,6 +74,7 @@ pub(super) struct Added {
     pub(super) widths: Vec<(u32, u32)>,
     retired_near_999: BTreeMap<(Kind, u8), bool>,
     /// Of each value, a hash of the declared unit if the input has named that. The number beside its kind is 0.
+    /// Under 1 and 2 are hashes of a `scale` that has no unit, and of the first unit that the input has named for it.
     pub(super) had_known_unit: BTreeMap<(Kind, u8), u16>,
     retired_suffixes_and_total: (BTreeMap<Kind, u8>, Option<Decimal>),
     /// Hashes of the place in the input and of the topic from which the counters' totals came, or 0 if that is not known.
@@ -161,6 +162,7 @@ impl State {
             added.frames.clear();
             self.instruments.clear();
         }
+        added.had_known_unit.retain(|&(_, place), _| place == 0);
         added.stations = (subscription, Vec::new());
         (added.preamble, added.constants, added.series) = Default::default();
     }

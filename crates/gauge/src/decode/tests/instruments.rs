@@ -113,6 +113,23 @@ fn a_reset_that_may_have_taken_rain_with_it_leaves_a_gap() {
 }
 
 #[test]
+fn a_scale_without_a_unit_holds_for_the_first_unit_that_the_input_names() {
+    let mut state = Vec::new();
+    let mut values = |scale: &str, unit: &str| {
+        let keys = format!("time.from = 't'\nlevel = {{ from = 'h', scale = {scale} }}");
+        let (mut decoder, mut outcome) = (Decoder::new(declared(&keys), &state), Outcome::default());
+        decoder.begin();
+        outcome
+            .add(decoder.decode(Record::line(format!("t,h ({unit})\n1800000000,400\n").as_bytes(), NOW_MS)));
+        state = decoder.state();
+        outcome.values()
+    };
+    let all =
+        [("0.001", "mm"), ("0.001", "cm"), ("0.001", "mm"), ("0.01", "cm")].map(|it| values(it.0, it.1));
+    assert_eq!(all, ["level=0.4", "", "level=0.4", "level=4"]);
+}
+
+#[test]
 fn the_lorawan_examples_take_999_mm_and_no_code_for_a_missing_echo() {
     let things = include_str!("../../../../../examples/loggers/things-stack.toml");
     let chirp = include_str!("../../../../../examples/loggers/chirpstack.toml");
