@@ -52,6 +52,13 @@ A counter's own faults, such as a total that goes back, keep their own accountin
 - A logger with a recurring bad line is `unknown` until it is declared. So is one whose downloads keep over 32 bad records, or that keeps one without a time in a pipe.
 - Over forty existing tests had to be told of their new gaps.
 
+A file of 1,000,000 sound rows was read by release builds, three times each in turn, on four cores of a busy machine. The later build has this round's other changes to the spool too.
+
+| Processor time | 48088cfe | Afterwards |
+|---|--:|--:|
+| Into a new spool | 6.1 to 6.7 s | 6.8 to 7.0 s |
+| A dry run, with the same output | 7.1 to 7.5 s, in 206 MB | 14.9 to 17.4 s, in 61 MB |
+
 ## Did the gauge grow?
 
 Yes. Outside its folders of tests, `crates/gauge/src` had 20,384 lines at 48088cfe.
