@@ -33,7 +33,15 @@ Of a backlog that cannot pass, half of the credit goes to its latest dates and a
 
 - The model test found that a long file of rows from before the spool's newest spent half of the credit at each read, on rows that were no news. In one seed the live row at its end waited 51 s. Such rows get none of it.
 - An existing test on a full disk hung, since a batch must be written to get its numbers. Then it failed, since batches had taken the pages that making room needs. A batch leaves those, and on a full disk rows get their numbers where they lie.
+- An import that filled the disk would have kept live rows out of the spool while it drained. It stops at three quarters of the room.
 
 ## What it costs
 
-`crates/gauge/src` has grown by two files for this, of about 600 lines together. An import takes a ninth longer than the allowance alone would need, and with no stated allowance it has at most 2,048 rows on their way. A live row that comes alone reads no page for it.
+`crates/gauge/src` has grown by two files for this, of about 650 lines together. An import takes a ninth longer than the allowance alone would need, and with no stated allowance it has at most 2,048 rows on their way. A live row that comes alone reads no page for it.
+
+A file of 100,000 rows was given with `--pack` to four nodes on loopback, with no stated allowance, on four cores of a busy machine. The new program was a test build with its debug assertions, and 48088cfe a release build, so these are upper bounds of the cost. Each ran three times, in turn.
+
+| | 48088cfe | This design |
+|---|--:|--:|
+| As a backlog | 0.72 to 0.83 s | 0.78 to 0.81 s |
+| As an import | 1.12 to 1.23 s | 2.08 to 3.04 s |

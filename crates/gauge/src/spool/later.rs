@@ -17,11 +17,12 @@ use std::time::Duration;
 use tidewatch_proof::Entry;
 
 use super::credit::{Cost, Moment};
+use super::page::PAGE_BYTES;
 use super::queue::{Later, Part, Queue, Run};
 use super::rows::Stored;
 use super::state::{Hot, State};
 use super::{SLACK_PAGES, Spool, is_full};
-use crate::delivery::Rows;
+use crate::delivery::{Delivery, Rows};
 use crate::{BadInput, Notice};
 
 /// A row that is dated within this time of the gauge's clock, or later, is never old.
@@ -112,6 +113,17 @@ impl Spool {
             has_unstated: hot.later.has_unstated,
             may_be_logged: hot.may_be_logged,
         }
+    }
+
+    /// Old rows may take hours to give their room back, so an import leaves a quarter of it to live ones.
+    pub(super) fn has_room_for_import(&self, deliveries: &[Delivery]) -> io::Result<bool> {
+        let (later, rows) = (&self.state.hot.later, deliveries.iter().filter_map(Delivery::message));
+        let bytes: usize =
+            rows.flat_map(|it| &it.rows.rows).map(|row| 14 + 5 * row.sample.measurements.len()).sum();
+        let pages =
+            self.state.cold.leaves.iter().filter(|leaf| later.has(&leaf.rows)).count() + bytes / PAGE_BYTES;
+        let room = self.mirror.pages_possible()?.saturating_sub(SLACK_PAGES.into());
+        Ok(later.count() == 0 && deliveries.len() == 1 || pages as u64 <= room / 4 * 3)
     }
 
     /// Takes the last rows that are to be stored, for what they show of those to come.

@@ -57,6 +57,9 @@ impl Spool {
         if waiting + if last.is_some_and(|rows| rows.are_imported) { old.rows } else { 0 } >= WAITING_MAX {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        if last.is_some_and(|rows| rows.are_imported) && !self.has_room_for_import(deliveries)? {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         last.into_iter().for_each(|rows| self.expect_more(rows));
         loop {
             match self.take_into(self.state.clone(), deliveries, SLACK_PAGES) {

@@ -275,3 +275,17 @@ fn old_rows_that_have_filled_the_disk_all_drain() {
     }
     assert!(values.into_iter().eq(0..30_000));
 }
+
+#[test]
+fn an_import_that_is_larger_than_the_disk_leaves_room_for_live_rows() {
+    let disk = MemoryDisk::new();
+    disk.set_capacity(Some(1 << 20));
+    let mut spool = open(&disk);
+    let fits = |&first: &i32| {
+        let mut old = message((first..first + 100).map(|second| row(second, 1, true)));
+        (old.rows.are_imported, old.rows.to_come) = (true, 100_000);
+        give(&mut spool, old).is_ok()
+    };
+    assert!((0..).step_by(100).take_while(fits).count() > 100);
+    take(&mut spool, 900_000..903_000, true).unwrap();
+}
