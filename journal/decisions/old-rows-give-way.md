@@ -37,7 +37,7 @@ Of a backlog that cannot pass, half of the credit goes to its latest dates and a
 
 ## What it costs
 
-`crates/gauge/src` has grown by two files for this, of about 650 lines together. An import takes a ninth longer than the allowance alone would need, and with no stated allowance it has at most 2,048 rows on their way. A live row that comes alone reads no page for it.
+`crates/gauge/src` has grown by two files for this, of about 600 lines together. An import takes a ninth longer than the allowance alone would need, and with no stated allowance it has at most 2,048 rows on their way. A live row that comes alone reads no page for it.
 
 A file of 100,000 rows was given with `--pack` to four nodes on loopback, with no stated allowance, on four cores of a busy machine. The new program was a test build with its debug assertions, and 48088cfe a release build, so these are upper bounds of the cost. Each ran three times, in turn.
 
