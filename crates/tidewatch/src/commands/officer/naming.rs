@@ -2,13 +2,18 @@
 
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tidewatch_client::Reader;
 use tidewatch_follower::cap::{Identifier, Tipped};
+use tidewatch_follower::pages::Pages;
 use tidewatch_proof::{SensorId, redact};
-use tidewatch_rules::{Rule, Rules, Take};
+use tidewatch_rules::dating::Dater;
+use tidewatch_rules::{Rule, Rules, Take, Watch};
 
 use super::Minutes;
+
+/// So many entries on either side of a reading are read again. A slip in one of the last digits lands within them.
+const NEAR: u64 = 2_048;
 
 /// The name to sign. Rules are checked if the log has any, but not for a document's file, whose follower may run its own.
 pub(super) async fn name_alert(minutes: &Minutes, reader: &Reader, given: &str) -> anyhow::Result<String> {
@@ -38,7 +43,7 @@ pub(super) async fn name_alert(minutes: &Minutes, reader: &Reader, given: &str) 
 
 /// Fails if none of these `rules` can have raised it. If there are none, any rule may have.
 async fn check(
-    Minutes { roster, end, .. }: &Minutes,
+    minutes @ Minutes { roster, end, .. }: &Minutes,
     reader: &Reader,
     Identifier { rule, is_silence, tipped }: &Identifier<'_>,
     rules: Vec<Rule>,
@@ -65,7 +70,36 @@ async fn check(
                     && rule.measured(&reading).is_some_and(is_high)
             };
             ensure!(any(&may_raise), "the reading at index {index} raises no alert under its rule");
+            let rules = Vec::from_iter(own.iter().copied().filter(|it| may_raise(it) && !is_silence));
+            if let Some(first) = raised_before(minutes, reader, &rules, reading.sensor, (index, row)).await {
+                bail!("the reading at index {index} is of a flood that had its alert by index {first}");
+            }
         }
     }
     Ok(())
+}
+
+/// The index of an earlier alert that still stood at this place under each of these rules, if the log near it shows one.
+async fn raised_before(
+    Minutes { book, end, .. }: &Minutes,
+    reader: &Reader,
+    rules: &[&Rule],
+    gauge: SensorId,
+    place: (u64, u8),
+) -> Option<u64> {
+    let (from, end) = (place.0.saturating_sub(NEAR), (*end).min(place.0 + NEAR));
+    let (mut pages, mut dater, mut stretches) = (Pages::new(reader.clone()), Dater::new(from), Vec::new());
+    while !rules.is_empty() && dater.dated_until() <= place.0 && dater.end() < end {
+        stretches.extend(dater.push(pages.read(dater.end()..end).await.ok()?, false));
+    }
+    let earlier = |rule: &&Rule| {
+        let mut watch = Watch::new((*rule).clone(), from);
+        watch.heed(book);
+        let all = stretches.iter().flat_map(|it| it.run(&mut watch, from));
+        let last =
+            all.filter(|it| it.gauge.is_none_or(|own| own == gauge) && it.at.place() <= place).last()?;
+        (!last.is_all_clear() && last.at.place() < place && !watch.is_pending(place.0))
+            .then_some(last.at.index)
+    };
+    rules.iter().map(earlier).min().flatten().filter(|_| dater.dated_until() > place.0)
 }

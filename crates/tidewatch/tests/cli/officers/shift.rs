@@ -121,13 +121,13 @@ fn an_identifier_of_no_alert_is_refused_and_the_page_names_no_gauge_for_one_that
 }
 
 #[test]
-#[should_panic(expected = "it was taken for an alert")]
-fn known_issue_the_identifier_of_a_later_high_reading_is_taken_for_an_alerts() {
+fn the_identifier_of_a_later_high_reading_is_not_taken_for_an_alerts() {
     let site = staffed();
     adopt(&site, &level(0, 3));
-    site.submit(0, "level=4");
+    let first = &site.submit(0, "level=4")["index"];
     let later = &site.submit(0, "level=5")["index"];
     let valley = hex::encode(&site.valley.roster.params().network[..4]);
     let output = site.output(&format!("officer ack tidewatch-{valley}-{later}-r --key ann.key"), "");
     assert!(!output.status.success(), "it was taken for an alert");
+    say(&site, "ann", &format!("ack tidewatch-{valley}-{first}-r"));
 }
