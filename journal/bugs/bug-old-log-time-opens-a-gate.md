@@ -9,8 +9,7 @@ An independent test of `48088cfe` found each on four real nodes, with every cloc
 | With `--unsealed`, a suspension never ended in an outage | It went by the last log time | It goes by the present |
 | A blackout made a rise of a slow river, and one cloudburst of two showers | The step was taken for a jump of the clock, and closed up | Such an alert waits until log time shows a jump |
 | Nodes listed an older, lower level for some seconds | A date was taken for wrong before any mark had dated its round | Until then the latest such reading is shown if it is higher |
-| A suspension that was given just after an outage had already run out. We found this by reading | It counts from its log time | The command waits for log time to catch up |
 
-The tests are the oracle's `no_outage_or_suspension_opens_a_gate_in_a_flood_or_hides_one`, `a_blackout_makes_no_rise_…`, `a_suspension_ends_for_unsealed_readings_…`, `a_higher_level_is_shown_at_once_…` and `a_suspension_that_is_given_as_an_outage_ends_…`.
+The tests are the oracle's `no_outage_or_suspension_opens_a_gate_in_a_flood_or_hides_one`, `a_blackout_makes_no_rise_…`, `a_suspension_ends_for_unsealed_readings_…` and `a_higher_level_is_shown_at_once_…`.
 
 The rules' version is 8, so followers read the recent log again once, and `verify` checks only the receipts of earlier documents. A clock that jumps ahead in a cloudburst can have its alert one reading later.

@@ -57,4 +57,5 @@ Only the last two were built. Evidence need not have a leap's marks, so `verify`
 ## What stays
 
 Two ticks over a minute apart can both be from within one outage, if a majority without a quorum was running and liars hold ticks back. A flood's date could then be given up too soon. We have not seen it.
-A book of statements has only officers' entries, and all releases must read old ones alike. So a statement that waits through an outage still takes effect. The command waits for log time to catch up before it signs.
+A book of statements has only officers' entries, and all releases must read old ones alike. So a statement that waits through an outage still takes effect.
+We had the command wait for log time to catch up before it signs, so that a suspension would not count from before an outage. On real nodes it never met the old time even without that wait, after a pause or a kill, so the wait has gone again.

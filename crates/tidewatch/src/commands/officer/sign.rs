@@ -1,13 +1,13 @@
 //! Getting a statement saved, and learning what came of it.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use tidewatch_client::Reader;
 use tidewatch_proof::{
-    Book, Dated, Effect, Entry, Receipt, SensorId, SensorSecret, Sheet, Statement, secret_file,
+    Book, Dated, Effect, Entry, LogTime, Receipt, SensorId, SensorSecret, Sheet, Statement, secret_file,
 };
 use tokio::time::{sleep, timeout};
 
@@ -17,8 +17,6 @@ use crate::commands::not_a_key;
 use crate::output::say;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// Log time is no further behind in a valley that is at work, and takes no longer to catch up unless its clocks disagree.
-const LAG_MAX: Duration = Duration::from_secs(15);
 const LOOK_FIRST: &str = "look at `tidewatch officer log` before you say it again";
 
 #[derive(clap::Args)]
@@ -99,23 +97,14 @@ impl Signer {
     }
 }
 
-/// Waits for a quorum, and for a new log to have a time. A statement counts from its log time, so if that seems to be still
-/// from before an outage, it waits for a mark that dates its first answer.
+/// Waits for a quorum, and for a new log to have a time.
 async fn current(reader: &Reader) -> Minutes {
-    let mut first = None;
     loop {
         reader.ask_around().await;
-        if let Ok(statements) = reader.statements().await
-            && let Some(mark) = statements.as_of.entry.mark().filter(|_| statements.is_current)
-            && let Some(logged_ms) = mark.time.unix_ms()
-        {
-            let (round, since) = *first.get_or_insert((mark.round, Instant::now()));
-            let lag = (UNIX_EPOCH + Duration::from_millis(logged_ms)).elapsed().unwrap_or_default();
-            if lag <= LAG_MAX || mark.dated >= round || since.elapsed() > LAG_MAX {
-                return Minutes::of(reader, &statements);
-            }
+        match reader.statements().await.map(|it| Minutes::of(reader, &it)) {
+            Ok(minutes) if minutes.is_current && minutes.now != LogTime::NONE => return minutes,
+            _ => sleep(ASK_AGAIN_AFTER).await,
         }
-        sleep(ASK_AGAIN_AFTER).await;
     }
 }
 

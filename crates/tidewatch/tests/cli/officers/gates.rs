@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::Duration;
 
-use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidewatch_client::{Http, SealCache};
 use tidewatch_follower::cap::Received;
@@ -457,18 +456,4 @@ fn rules_that_can_never_alert_are_not_proposed() {
     site.write("next.toml", "sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'level'\nabove = 30000\n");
     let said = site.fail("officer propose next.toml --reason why --key ann.key", "");
     assert!(said.contains("rule `r` can never alert") && said.contains("check its unit"), "{said}");
-}
-
-/// The first rounds afterwards have the log time from before, from which the suspension would count.
-#[test]
-fn a_suspension_that_is_given_as_an_outage_ends_counts_from_then() {
-    let mut site = staffed();
-    say(&site, "ann", "note before");
-    (2..4).for_each(|node| site.node(node).signal(Signal::STOP));
-    thread::sleep(Duration::from_secs(30));
-    (2..4).for_each(|node| site.node(node).signal(Signal::CONT));
-    let back = jiff::Timestamp::now();
-    let said = say(&site, "ann", "suspend gauge-0 --for 20s --reason why");
-    let logged: jiff::Timestamp = said["logged"].as_str().unwrap().parse().unwrap();
-    assert!(back.as_second() - logged.as_second() <= 15, "{said}");
 }
