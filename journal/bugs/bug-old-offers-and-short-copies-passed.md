@@ -9,6 +9,8 @@ An offer that was left from an earlier restore counted as its node's present one
 An offer now has a date. `propose` lists each, and refuses one from before the last restore, or from over a minute before the log's end.
 To refuse a nonce that a sealed restore names needs no clock, but misses the offers of a try that was given up. It also refuses for good a node that offered then and has not run since, which keeps its nonce.
 
+We first went by the proposer's clock alone. The outside checker makes offers under one clock and proposes under another that is days ahead, and every offer would have been refused. So an offer is old only beside a newer one. If all are old, no node votes, since their nonces have lapsed.
+
 The cost is that an offer from a machine whose clock is far behind is refused until that is set.
 
 ## A short copy

@@ -51,11 +51,18 @@ pub(crate) fn check_date(date: u32) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Fails if the valley has been restored or has logged since an offer was made, so that its disk may hold more by now. A
-/// time that lies ahead by this machine's clock shows nothing.
-pub(crate) fn check_age(name: &str, made_at: u64, restored_at: u32, logged: u64) -> anyhow::Result<()> {
+/// Fails if the valley has been restored or has logged between an offer and the `newest`, so that its disk may hold more by
+/// now. A time that lies ahead of the offers' clocks or of this machine's shows nothing.
+pub(crate) fn check_age(
+    name: &str,
+    [made_at, newest]: [u64; 2],
+    restored_at: u32,
+    logged: u64,
+) -> anyhow::Result<()> {
     let times = [u64::from(restored_at), logged.saturating_sub(AHEAD_S_MAX)];
-    let Some(later) = times.into_iter().find(|it| (made_at..now()).contains(it)) else { return Ok(()) };
+    let Some(later) = times.into_iter().find(|it| (made_at..newest.min(now())).contains(it)) else {
+        return Ok(());
+    };
     bail!(
         "{name} was made at {}, and the valley was still in use after {}, so that node's disk may hold more. Make its offer \
          again, or leave this one out. If it is new, set the clock of the machine that made it",
@@ -76,8 +83,9 @@ mod tests {
     #[test]
     fn an_offer_is_old_once_the_log_has_gone_on_unless_that_time_lies_ahead() {
         let (now, hour) = (now(), 3600);
-        let is_old = |made_at, logged| check_age("it", made_at, 0, logged).is_err();
+        let is_old = |made_at, logged| check_age("it", [made_at, now], 0, logged).is_err();
         assert!(is_old(now - 2 * hour, now - hour));
         assert!(!is_old(now - hour, now - 2 * hour) && !is_old(now - 10, now) && !is_old(now, now + hour));
+        assert!(check_age("it", [now - 2 * hour; 2], 0, now - hour).is_ok(), "all offers are of one time");
     }
 }

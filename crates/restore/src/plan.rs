@@ -56,7 +56,10 @@ impl Plan {
         let (size, (_, mark)) = (end.tree().size(), end.state()?);
         survivors::check(roster, size, ignored).await?;
         let (restored_at, logged) = (roster.params().restored_at, mark.time.seconds().unwrap_or(0));
-        offers.iter().try_for_each(|(name, it)| check_age(name, it.made_at, restored_at, logged))?;
+        let newest = offers.iter().map(|(_, it)| it.made_at).max().unwrap_or(0);
+        offers
+            .iter()
+            .try_for_each(|(name, it)| check_age(name, [it.made_at, newest], restored_at, logged))?;
         let absent = check_offers(roster, offers, size)?;
         let (held, nonces) = (best.size().min(size), offers.iter().map(|(_, offer)| offer.nonce).collect());
         let (time, source, roster) = (mark.time, best.name, roster.clone());
