@@ -229,3 +229,16 @@ fn an_import_adds_no_rain_that_a_live_counter_has_stepped_over_or_will() {
     let amounts = readings(&site).into_iter().map(|it| it.measurements[0].to_f64());
     assert_eq!(amounts.sum::<f64>(), 40.0);
 }
+
+#[test]
+#[should_panic(expected = "another station's row is signed")]
+fn known_issue_an_import_under_other_fields_is_held_to_no_station() {
+    let site = Site::start();
+    let give = |station: &str, time: u64, column: &str, options: &str| {
+        site.write("rows.csv", &format!("time,station,{column}\n{time},{station},1.5\n"));
+        let terms = format!("--declare time.from=time --declare level.from={column}");
+        site.output(&format!("{GAUGE} rows.csv {terms}{options}"), "").stdout
+    };
+    assert!(!give("Weir", 1_700_000_000, "level", "").is_empty());
+    assert!(give("Ford", 1_600_000_000, "stage", " --import").is_empty(), "another station's row is signed");
+}

@@ -170,3 +170,17 @@ fn known_issue_the_previews_of_a_download_of_over_16_rows_lack_some_of_its_rain(
         "rain is left out of the previews"
     );
 }
+
+#[test]
+#[should_panic(expected = "a true row is refused")]
+fn known_issue_a_clock_that_is_reset_again_to_forgotten_dates_has_its_rows_refused() {
+    let mut spool = Spool { remembered_pages_max: 4, ..open(&MemoryDisk::new()) };
+    for first in (0..1_000).chain(900_000..905_000).step_by(100) {
+        take(&mut spool, first..first + 100, true).unwrap();
+        times(&mut spool);
+    }
+    let mut flood = row(5, 1, true);
+    flood.sample.measurements[0].value = 9_000;
+    give(&mut spool, message([flood])).unwrap();
+    assert!(times(&mut spool).len() == 1, "a true row is refused");
+}
