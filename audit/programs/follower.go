@@ -152,8 +152,8 @@ func (p *Programs) askGate(id int, kind record.Kind, rules []string, source ...s
 }
 
 var (
-	identifier   = regexp.MustCompile(`<identifier>tidewatch-\w+-(\d+)(?:\.\d+)?-(\w+)</identifier>`)
-	announcement = regexp.MustCompile(`^(?:ALERT|ENDED) tidewatch-\w+-(\d+)-(\w+):`)
+	identifier   = regexp.MustCompile(`<identifier>tidewatch-\w+-(\d+)(?:\.\d+)?-(\w+)(?:\.again\d+)?</identifier>`)
+	announcement = regexp.MustCompile(`^(?:ALERT|ENDED) tidewatch-\w+-(\d+)-(\w+(?:\.again\d+)?):`)
 	marked       = regexp.MustCompile(`<headline>[^<]*\(not saved\)`)
 	// Two followers may prove the same readings under different seals.
 	resource = regexp.MustCompile(`(?s)<resource>.*</resource>|<valueName>receipt</valueName>.*?</value>`)

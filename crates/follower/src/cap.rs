@@ -29,6 +29,8 @@ const CIRCLES_MAX: usize = 64;
 const UPDATES_SINCE: u32 = 7;
 /// A reading is late if it was logged after one part in so many of its document's life.
 const LATE_PARTS: u64 = 10;
+/// What precedes the turn in an identifier.
+const AGAIN: &str = ".again";
 /// Stands for the index in a [`Draft::origin`] if the log alone does not give the document.
 pub const INHERITED: u64 = u64::MAX;
 
@@ -280,6 +282,7 @@ impl Received {
             at: Moment {
                 index: parameter("index")?.parse()?,
                 row: text("identifier").and_then(place_in).map_or(0, |(_, row)| row),
+                turn: text("identifier").map_or(0, |it| split_turn(it).1),
                 time_ms: text("sent").and_then(millis).ok_or("its `sent` is no time")?,
             },
             clears,
@@ -298,8 +301,14 @@ impl Received {
 
 fn referred_to(reference: &str) -> Option<Moment> {
     let mut parts = reference.split(',').skip(1);
-    let (index, row) = place_in(parts.next()?)?;
-    Some(Moment { index, row, time_ms: millis(parts.next()?)? })
+    let (identifier, turn) = split_turn(parts.next()?);
+    let (index, row) = place_in(identifier)?;
+    Some(Moment { index, row, turn, time_ms: millis(parts.next()?)? })
+}
+
+fn split_turn(identifier: &str) -> (&str, u8) {
+    let parts = identifier.rsplit_once(AGAIN);
+    parts.and_then(|(rest, turn)| Some((rest, turn.parse().ok()?))).unwrap_or((identifier, 0))
 }
 
 fn place_in(identifier: &str) -> Option<(u64, u8)> {
@@ -459,11 +468,16 @@ fn json(receipts: impl Serialize) -> String {
     serde_json::to_string(&receipts).expect("a receipt has a form in JSON")
 }
 
-/// One reading can both end a silence and be the last before the next, so such an alert has a suffix.
+/// One reading can both end a silence and be the last before the next, so such an alert has a suffix. So has one that an edit
+/// raises at a reading which has had a document, since receivers drop repeats.
 pub(crate) fn identifier(roster: &Roster, rule: &Rule, at: Moment, is_alert: bool) -> String {
     let index =
         if at.row == 0 { at.index.to_string() } else { format!("{}.{:02}", at.index, u16::from(at.row) + 1) };
-    let suffix = if is_alert && rule.take == Take::Silence { ".silent" } else { "" };
+    let suffix = match at.turn {
+        0 if is_alert && rule.take == Take::Silence => ".silent".into(),
+        0 => String::new(),
+        turn => format!("{AGAIN}{turn}"),
+    };
     format!("tidewatch-{}-{index}-{}{suffix}", hex::encode(&roster.params().network[..4]), rule.name)
 }
 
@@ -471,7 +485,7 @@ impl<'a> Identifier<'a> {
     /// Reads one of this valley.
     pub fn parse(roster: &Roster, text: &'a str) -> Option<Self> {
         let own = text.strip_prefix(&format!("tidewatch-{}-", hex::encode(&roster.params().network[..4])))?;
-        let (place, rule) = own.split_once('-')?;
+        let (place, rule) = split_turn(own).0.split_once('-')?;
         let tipped = match place.strip_prefix("notsaved.").and_then(|it| it.split_once('.')) {
             Some((gauge, number)) => {
                 number.parse::<u64>().and(gauge.parse()).ok().map(SensorId).map(Tipped::NotSaved)

@@ -152,8 +152,9 @@ impl<'a> Case<'a> {
         {
             return Err(not_raised());
         }
-        let time_ms = if self.is_postdated() { claim.at.time_ms } else { reading.time_ms };
-        let (at, figure) = (Moment { index, row: claim.at.row, time_ms }, rule.figure(measured));
+        let own = Moment { index, turn: 0, time_ms: reading.time_ms, ..claim.at };
+        let (at, figure) =
+            (if self.is_postdated() { Moment { index, ..claim.at } } else { own }, rule.figure(measured));
         let gauge = rule.agree.is_none().then_some(reading.sensor);
         let mut draft = Draft { gauge, at, ..claim.clone() };
         if rule.take == Take::Latest && !claim.clears.is_empty() {
@@ -417,7 +418,7 @@ impl Replay {
     pub fn has_taken(&self, case: &Case<'_>) -> bool {
         let (claim, run) = (&case.received.claim, &self.runs[&case.run(self.from)]);
         match &run.lineage {
-            _ if run.is_edited => false,
+            _ if run.is_edited || claim.at.turn > 0 => false,
             Some((_, documents)) => documents.iter().any(|it| it.at.place() == claim.at.place()),
             None => run.found[&claim.at.place()].as_ref().is_some_and(|it| !it.documents.is_empty()),
         }

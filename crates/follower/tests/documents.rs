@@ -122,7 +122,7 @@ impl Log {
     /// The verdicts on a document for one of its readings: if it says that it rests on an edit, and if it names the first index 0.
     fn verdicts(&self, number: u64, clears: Option<u64>, figure: i64) -> [Option<Support>; 2] {
         let reading = |number: u64| self.entries[3 * number as usize].readings().next().expect("a reading");
-        let moment = |number| Moment { index: 3 * number, row: 0, time_ms: reading(number).time_ms };
+        let moment = |number| Moment::from_bits(3 * number, reading(number).time_ms);
         [Some((VERSION, INHERITED)), Some((VERSION, 0))].map(|origin| {
             let gauges = vec![(reading(number).sensor, Millionths(1_000_000 * figure))];
             let (at, clears) = (moment(number), Vec::from_iter(clears.map(moment)));
@@ -559,7 +559,7 @@ fn the_alert_of_a_follower_that_was_slow_through_two_edits_is_not_false_unless_i
     let (log, versions) = slow_through_two_edits();
     let alert = &log.documents[0];
     assert_eq!(log.verdict_through(&versions, &log.xml(alert)), Some(Wording));
-    let at = Moment { index: 3, row: 0, time_ms: 1_000 * (START_SECONDS + 60) };
+    let at = Moment::from_bits(3, 1_000 * (START_SECONDS + 60));
     let early = Alert { at, evidence: vec![3, 0], ..alert.clone() };
     assert_eq!(log.verdict_through(&versions, &log.xml(&early)), None);
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewatch_proof::SensorId;
+use tidewatch_proof::{LogTime, SensorId};
 
 use crate::{Millionths, Moment};
 
@@ -43,6 +43,8 @@ pub struct Vote {
 pub struct Standing {
     /// The gauges that have gone above the threshold, and are not known to have come down.
     pub high: BTreeMap<SensorId, Vote>,
+    /// For those, the date up to which they are known to have been high, and the log time of their last records.
+    pub crests: BTreeMap<SensorId, (i64, LogTime)>,
     /// The alerts that have had no all-clear, by [`Alert::gauge`].
     pub raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
     /// The number of alerts and all-clears.

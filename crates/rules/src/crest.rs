@@ -28,6 +28,10 @@ impl Crest {
         }
     }
 
+    pub(crate) fn date(&self) -> Option<i64> {
+        (self.date > 0).then_some(self.date)
+    }
+
     /// Takes word that the gauge is low.
     pub(crate) fn end(&mut self) {
         self.date = 0;

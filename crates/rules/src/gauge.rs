@@ -129,6 +129,23 @@ impl Gauge {
         }
     }
 
+    pub(crate) fn crest(&self) -> Option<(i64, LogTime)> {
+        Some((self.low.crest()?, self.logged))
+    }
+
+    /// Takes over another watch's [crest](Self::crest), unless it has read as far itself. That of a window can lie a window
+    /// beyond its reading.
+    pub(crate) fn inherit(&mut self, rule: &Rule, (date, logged): (i64, LogTime)) {
+        if self.logged == LogTime::NONE {
+            self.logged = logged;
+        }
+        let is_unread = self.front() + rule.window_ms < date && self.low.crest() < Some(date);
+        if is_unread && self.logged.era() == logged.era() {
+            self.low.hole(0);
+            self.low.lose(date, millis(logged).unwrap_or(0));
+        }
+    }
+
     pub(crate) fn logged_by(&mut self, end: u64, time: LogTime) {
         if let (Life::Unproved { index, date }, Some(latest)) = (self.life, millis(time))
             && index < end

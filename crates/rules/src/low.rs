@@ -109,6 +109,11 @@ impl Low {
         self.crest.raise(date, logged);
     }
 
+    /// The date of its latest reading that is high, or may be.
+    pub(crate) fn crest(&self) -> Option<i64> {
+        self.crest.date()
+    }
+
     /// Takes word that it must be down again, and not merely below the threshold, to be low.
     pub(crate) fn unsettle(&mut self) {
         (self.proof.is_low, self.overlap) = (false, None);

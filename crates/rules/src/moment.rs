@@ -4,8 +4,8 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// No log has so many entries, so a place keeps its row above these bits.
-const INDEX_BITS: u32 = 56;
+/// No log has so many entries, so a place keeps its turn and its row above these bits.
+const INDEX_BITS: u32 = 48;
 
 /// A reading's place in the log, and its date.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -14,6 +14,8 @@ pub struct Moment {
     pub index: u64,
     /// How many readings stand before it in that entry.
     pub row: u8,
+    /// How many earlier documents of the rule it has tipped. Only an edit makes it tip a further one.
+    pub turn: u8,
     /// Milliseconds since 1970.
     pub time_ms: u64,
 }
@@ -24,14 +26,15 @@ impl Moment {
         (self.index, self.row)
     }
 
-    /// The same in one word, which is the index alone for an entry's first reading.
+    /// The same and its turn in one word, which is the index alone for an entry's first reading in its first turn.
     pub fn place_bits(&self) -> u64 {
-        u64::from(self.row) << INDEX_BITS | self.index
+        u64::from(u16::from_be_bytes([self.row, self.turn])) << INDEX_BITS | self.index
     }
 
     /// The one with those bits.
     pub fn from_bits(place: u64, time_ms: u64) -> Self {
-        Self { index: place % (1 << INDEX_BITS), row: (place >> INDEX_BITS) as u8, time_ms }
+        let [row, turn, ..] = place.to_be_bytes();
+        Self { index: place % (1 << INDEX_BITS), row, turn, time_ms }
     }
 }
 

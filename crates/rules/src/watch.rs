@@ -195,8 +195,8 @@ impl Watch {
         alerts.extend(self.pass(record.logged));
         let time_ms = if let Payload::Reading(reading) = record.payload { reading.time_ms } else { 0 };
         let before = self.last.filter(|last| last.index == record.index);
-        let at =
-            Moment { index: record.index, row: before.map_or(0, |it| it.row.saturating_add(1)), time_ms };
+        let row = before.map_or(0, |it| it.row.saturating_add(1));
+        let at = Moment { index: record.index, row, turn: 0, time_ms };
         self.last = Some(at);
         if !matches!(record.payload, Payload::Reading(it) if it.is_import()) {
             alerts.extend(self.weigh(at, record, self.place(record)));
@@ -329,11 +329,12 @@ impl Watch {
         }
     }
 
-    /// Dates an alert that stands at the second after the newest reading of its gauges, or after `floor_ms` if that is later.
-    pub fn postdate(&mut self, alert: &mut Alert, floor_ms: u64) {
+    /// Dates an alert that stands at the second after the newest reading of its gauges, or after `floor_ms` if that is later,
+    /// and gives it this turn.
+    pub fn postdate(&mut self, alert: &mut Alert, floor_ms: u64, turn: u8) {
         let own = self.gauges.iter().filter(|(id, _)| self.subject(**id) == alert.gauge);
         let newest_ms = own.map(|(_, it)| it.present() as u64).fold(floor_ms.max(alert.at.time_ms), u64::max);
-        let at = Moment { time_ms: (newest_ms / 1_000 + 1).saturating_mul(1_000), ..alert.at };
+        let at = Moment { time_ms: (newest_ms / 1_000 + 1).saturating_mul(1_000), turn, ..alert.at };
         let raised = self.known.raised.get_mut(&alert.gauge).into_iter().flatten();
         raised.filter(|it| **it == alert.at).for_each(|it| *it = at);
         self.known.inherited.insert(alert.gauge);
@@ -356,15 +357,20 @@ impl Watch {
     pub fn standing(&self) -> Standing {
         Standing {
             high: self.known.high.iter().chain(&self.known.muted).map(|(id, it)| (*id, it.clone())).collect(),
+            crests: self.known.high.keys().filter_map(|id| Some((*id, self.gauge(*id)?.crest()?))).collect(),
             raised: self.known.raised.clone(),
             changes: self.known.changes,
         }
     }
 
     /// Takes over from a watch that has `told` this of the log so far. A gauge stays high unless this one knows it to
-    /// be low, and each alert will get its all-clear. Returns the subjects of its own alerts that the other had not raised.
+    /// be low since its crest, and each alert will get its all-clear. Returns the subjects of its own alerts that the other had not raised.
     pub fn take_over(&mut self, told: Standing) -> Vec<Option<SensorId>> {
         for (&sensor, inherited) in &told.high {
+            if let Some(crest) = told.crests.get(&sensor).filter(|_| self.rule.take != Take::Silence) {
+                let gauge = self.gauges.entry(sensor).or_insert_with(|| Gauge::new(self.known.start > 0));
+                gauge.inherit(&self.rule, *crest);
+            }
             if !self.known.high.contains_key(&sensor)
                 && !self.is_low(sensor)
                 && !self.known.heard.contains_key(&sensor)

@@ -41,7 +41,7 @@ pub(crate) fn message(roster: &Roster, rules: &Rules, rule: &Rule, mut shown: Ve
         (shown[0].reading, shown[0].made_ms, hex::encode(roster.params().network));
     let alert = Alert {
         gauge: rule.agree.is_none().then_some(sensor),
-        at: Moment { index: u64::MAX - 1, row: 0, time_ms },
+        at: Moment { index: u64::MAX - 1, row: 0, turn: 0, time_ms },
         clears: Vec::new(),
         updates: Vec::new(),
         gauges: shown.iter().map(|it| (it.reading.sensor, it.figure)).collect(),

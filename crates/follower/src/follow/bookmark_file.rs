@@ -1,4 +1,4 @@
-//! A bookmark's file: a checksum, the name of its format, and the bookmark in Borsh.
+//! A bookmark's file: a checksum, the name of its format, and the bookmark and its rules' crests in Borsh.
 
 use std::path::Path;
 use std::{fs, io};
@@ -8,12 +8,14 @@ use tidewatch_disk::durable::replace;
 use tidewatch_proof::{Hash, Roster};
 use tidewatch_rules::Rule;
 
-use super::bookmark::Bookmark;
+use super::bookmark::{Bookmark, Crests};
 use super::{FollowError, old_bookmarks};
 
 const CHECKSUM_CONTEXT: &str = "tidewatch/1/bookmark";
 /// What follows the checksum.
-const FORMAT: &[u8] = b"tidewatch bookmark 11";
+const FORMAT: &[u8] = b"tidewatch bookmark 12";
+/// It lacks the crests, as all before it do.
+const UNDATED_FORMAT: &[u8] = b"tidewatch bookmark 11";
 /// Each lacks one more of the last fields, and the first lacks two.
 const SHORTER_FORMATS: [&[u8]; 5] = [
     b"tidewatch bookmark 10",
@@ -48,14 +50,28 @@ impl Bookmark {
 
     pub(super) fn to_bytes(&self) -> Vec<u8> {
         let mut body = FORMAT.to_vec();
-        self.serialize(&mut body).expect("writing to memory cannot fail");
+        let crests = Vec::from_iter(self.told.values().map(|it| &it.crests));
+        (self, crests).serialize(&mut body).expect("writing to memory cannot fail");
         body
     }
 }
 
 /// `None` if it is of an old format, and was made with other rules.
 fn decode(body: &[u8], roster: &Roster, rules: Option<&[Rule]>) -> io::Result<Option<Bookmark>> {
-    let mut formats = [(0, FORMAT)].into_iter().chain((2..).zip(SHORTER_FORMATS));
+    if let Some(body) = body.strip_prefix(FORMAT) {
+        let (mut bookmark, crests): (Bookmark, Vec<Crests>) = borsh::from_slice(body)?;
+        bookmark.told.values_mut().zip(crests).for_each(|(told, crests)| told.crests = crests);
+        return Ok(Some(bookmark));
+    }
+    Ok(decode_undated(body, roster, rules)?.map(|mut bookmark| {
+        let logged = bookmark.time();
+        bookmark.told.values_mut().for_each(|told| told.crests = told.guess_crests(logged));
+        bookmark
+    }))
+}
+
+fn decode_undated(body: &[u8], roster: &Roster, rules: Option<&[Rule]>) -> io::Result<Option<Bookmark>> {
+    let mut formats = [(0, UNDATED_FORMAT)].into_iter().chain((2..).zip(SHORTER_FORMATS));
     match formats.find_map(|(lacking, format)| Some((lacking, body.strip_prefix(format)?))) {
         Some((lacking, body)) => borsh::from_slice(&[body, &vec![0; lacking]].concat()).map(Some),
         None => old_bookmarks::upgrade(body, roster, rules),

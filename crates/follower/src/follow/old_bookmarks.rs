@@ -114,7 +114,7 @@ fn rule_at(rules: &[Rule], place: usize) -> io::Result<&Rule> {
 }
 
 fn moment((index, time_ms): At) -> Moment {
-    Moment { index, row: 0, time_ms }
+    Moment::from_bits(index, time_ms)
 }
 
 fn fingerprint(rules: &[Rule]) -> Hash {
@@ -164,6 +164,10 @@ mod tests {
             let indices = |it: &Standing| Vec::from_iter(it.raised.values().flatten().map(|at| at.index));
             let found = Vec::from_iter(standings.map(|it| (it.high.len(), indices(&it), it.changes)));
             assert_eq!(found, [(1, vec![4], 3), (0, vec![], 0), (0, vec![], 0), (2, vec![6], 1)]);
+            for standing in rules.iter().map(|rule| told[&rule.name].under(rule)) {
+                let raised = standing.raised.values().flatten().map(|at| at.time_ms as i64).max();
+                assert!(standing.high.keys().all(|gauge| Some(standing.crests[gauge].0) == raised));
+            }
         }
     }
 }

@@ -12,6 +12,7 @@ use tidewatch_rules::{Moment, Rule};
 
 use super::wordings::Wordings;
 use crate::cap::Draft;
+use crate::succession::Used;
 
 /// The documents that a subject may have at once, and the most of its files that are kept.
 pub(super) const ALLOWANCE: usize = 256;
@@ -85,13 +86,14 @@ impl Outbox {
         self.subjects.values().flat_map(|it| &it.waiting).map(|(draft, _)| draft)
     }
 
-    /// The places that a subject's documents have had, and so their identifiers.
-    pub(super) fn used(&self, rule: &str, gauge: Option<SensorId>) -> Vec<(u64, u8)> {
-        let Some(Subject { sent, waiting, .. }) = self.subjects.get(&(rule.into(), gauge)) else {
-            return Vec::new();
-        };
-        let sent = sent.iter().map(|place| Moment::from_bits(*place, 0));
-        sent.chain(waiting.iter().map(|(it, _)| it.at)).map(|at| at.place()).collect()
+    /// The identifiers that a rule's documents have had.
+    pub(super) fn used(&self, rule: &str) -> Used {
+        let mut used = Used::default();
+        for ((_, gauge), it) in self.subjects.iter().filter(|((name, _), _)| name == rule) {
+            let sent = it.sent.iter().map(|place| Moment::from_bits(*place, 0));
+            sent.chain(it.waiting.iter().map(|(it, _)| it.at)).for_each(|at| used.add(*gauge, at));
+        }
+        used
     }
 
     /// A document that may be sent now. It stays in the outbox until it is [`sent`](Self::sent).

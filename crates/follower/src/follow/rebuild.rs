@@ -3,12 +3,10 @@
 //! No flood may wait long for that. So a stand-in, which knows only what the bookmark says, serves the log's head once the
 //! rebuild has had its head start. It can alert later than other followers, so the rebuild then adds the documents that they have.
 
-use std::collections::BTreeSet;
-
 use futures_util::{StreamExt, stream};
 use tidewatch_client::{Event, FollowOptions, Follower, Reader};
-use tidewatch_proof::{Book, Entry, LogTime, Payload};
-use tidewatch_rules::{Record, Rule, Standing, Vote, Watch};
+use tidewatch_proof::{Book, Entry, LogTime};
+use tidewatch_rules::{Rule, Standing, Vote, Watch};
 use tokio::sync::watch::Receiver;
 use tokio::time::sleep;
 
@@ -16,56 +14,17 @@ use super::officers::{self, Scope};
 use super::outputs::{RETRY_AFTER, give_way};
 use crate::dating::{Dater, Stretch};
 use crate::pages::Pages;
-use crate::succession::Raised;
+use crate::succession::Heir;
 
 /// So many entries are read at the least, for the sake of loggers that send old readings again.
 const ENTRIES_MIN: u64 = 50_000;
 
-/// The most documents of one rule that are kept for that.
-const MISSED_MAX: usize = 1 << 13;
-
 const CITED_AT_ONCE: usize = 8;
-
-/// What one watch has raised.
-#[derive(Default)]
-pub(super) struct Found {
-    pub(super) raised: Raised,
-    pub(super) cited: Cited,
-}
-
-/// The readings behind the figures that an edited rule has taken over.
-#[derive(Default)]
-pub(super) struct Cited {
-    /// The first index that the rule reads again.
-    from: u64,
-    all: BTreeSet<u64>,
-    invalid: BTreeSet<u64>,
-}
-
-impl Cited {
-    fn new(told: &Standing, from: u64) -> Self {
-        let all = told.high.values().flat_map(|it| it.evidence.iter().copied()).collect();
-        Self { from, all, invalid: BTreeSet::new() }
-    }
-
-    fn look_at(&mut self, rule: &Rule, Record { index, payload, .. }: Record<'_>) {
-        if self.all.contains(&index)
-            && matches!(payload, Payload::Reading(it) if !rule.is_credible(it, LogTime::NONE))
-        {
-            self.invalid.insert(index);
-        }
-    }
-
-    /// Whether a figure rests on an invalid value. The rule must have read all its readings, and so know what the others show.
-    pub(super) fn belies(&self, Vote { evidence, .. }: &Vote) -> bool {
-        evidence.iter().all(|it| *it >= self.from) && evidence.iter().any(|it| self.invalid.contains(it))
-    }
-}
 
 pub(super) struct Rebuild {
     /// The first index that its watches have not seen.
     pub(super) next: u64,
-    pub(super) watches: Vec<(Watch, Found)>,
+    pub(super) heirs: Vec<Heir>,
     /// What it has read past a switch of the rules, and holds back. A take-over at the switch's own index gives every
     /// follower the same documents, wherever its head was.
     pub(super) rest: Option<Vec<Stretch>>,
@@ -90,7 +49,7 @@ impl Rebuild {
     pub(super) fn new(source: Source, next: u64, watches: Vec<Watch>) -> Box<Self> {
         Box::new(Self {
             next,
-            watches: watches.into_iter().map(|it| (it, Found::default())).collect(),
+            heirs: watches.into_iter().map(|it| Heir::new(it, next, source.start)).collect(),
             rest: None,
             source,
         })
@@ -116,11 +75,8 @@ impl Rebuild {
                 }
             }
         }
-        let begin = |(rule, told)| {
-            (Watch::new(rule, from), Found { cited: Cited::new(&told, from), ..Found::default() })
-        };
-        let rest = Some(Vec::new());
-        Box::new(Self { next: from, watches: rules.into_iter().map(begin).collect(), rest, source })
+        let heirs = rules.into_iter().map(|(rule, _)| Heir::new(Watch::new(rule, from), from, end)).collect();
+        Box::new(Self { next: from, heirs, rest: Some(Vec::new()), source })
     }
 
     /// Reads as far as the follower has by now.
@@ -181,17 +137,10 @@ impl Rebuild {
 
     fn run(&mut self, stretch: &Stretch, from: u64) {
         let roster = self.source.reader.roster();
-        for (watch, found) in &mut self.watches {
-            watch.follow(&roster);
-            watch.heed(&self.source.book.borrow());
-            for alert in
-                stretch.run_and_look(watch, from, |it, record| found.cited.look_at(it.rule(), record))
-            {
-                if alert.at.index >= self.source.start && found.raised.since_start.len() < MISSED_MAX {
-                    found.raised.since_start.push(alert.clone());
-                }
-                found.raised.last.insert(alert.gauge, alert);
-            }
+        for heir in &mut self.heirs {
+            heir.watch_mut().follow(&roster);
+            heir.watch_mut().heed(&self.source.book.borrow());
+            heir.read(stretch, from);
         }
     }
 }

@@ -8,9 +8,8 @@ use tidewatch_rules::{Alert, Rule, Standing, Watch};
 use super::bookmark::{Bookmark, Told};
 use super::cache::Cache;
 use super::outbox::Outbox;
-use super::rebuild::{Found, Rebuild};
+use super::rebuild::Rebuild;
 use crate::dating::Stretch;
-use crate::succession::succeed;
 
 /// The newest entries that are kept for a rebuild. Pages alone would always be a step behind a log that grows.
 const RECENT_MAX: u64 = 1 << 15;
@@ -167,14 +166,13 @@ impl Watches {
         self.recent.range(seen..).for_each(|stretch| rebuild.take(stretch));
         let (rest, time) =
             (rebuild.rest.unwrap_or_default(), switch.as_ref().map_or(self.time, |it| it.time));
-        for (mut watch, Found { raised, cited }) in rebuild.watches {
-            let name = watch.rule().name.clone();
+        for mut heir in rebuild.heirs {
+            let name = heir.watch_mut().rule().name.clone();
             let stand_in =
                 self.all.iter_mut().find(|it| it.rule().name == name).expect("each rule has a watch");
             let told = switch.as_mut().and_then(|it| it.told.remove(&name));
-            let mut told = told.unwrap_or_else(|| stand_in.standing());
-            told.high.retain(|_, it| !cited.belies(it));
-            let mut documents = succeed(&mut watch, raised, (told, time), |gauge| outbox.used(&name, gauge));
+            let told = told.unwrap_or_else(|| stand_in.standing());
+            let (mut watch, mut documents) = heir.succeed(told, time, &outbox.used(&name));
             documents.extend(rest.iter().flat_map(|stretch| stretch.run(&mut watch, 0)));
             if self.time > time {
                 documents.extend(watch.pass(self.time));

@@ -6,30 +6,38 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tidewatch_disk::durable::replace;
 use tidewatch_proof::{LogTime, SensorId};
-use tidewatch_rules::{Millionths, Rule, Vote, Watch};
+use tidewatch_rules::{Millionths, Rule, Standing, Vote, Watch};
 use tidewatch_store::Reader;
+
+/// A crest moves with every reading of a flood, and an heir reads the newest ones itself.
+const CRESTS_KEPT_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) struct Floods {
     path: PathBuf,
     /// A digest of what was last kept. The evidence of many sums takes megabytes, so it stays on the disk.
     kept: u64,
+    /// The same for the crests, and when they were kept.
+    crests: (u64, Instant),
 }
 
-#[derive(Hash, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Flood {
     /// What its figures are of.
     measure: (u8, u8),
     /// The figure and the evidence with which each gauge went high.
     high: Vec<(SensorId, i64, Vec<u64>)>,
+    #[serde(default)]
+    crests: Vec<(SensorId, (i64, LogTime))>,
 }
 
 impl Floods {
     pub(crate) fn at(path: PathBuf) -> Self {
-        Self { path, kept: 0 }
+        Self { path, kept: 0, crests: (0, Instant::now()) }
     }
 
     /// Makes high the gauges that each watch's rule had high, unless it knows them to be low, or that their readings are now
@@ -52,6 +60,7 @@ impl Floods {
                     told.high.insert(sensor, Vote { figure: Millionths(figure), evidence });
                 }
             }
+            told.crests.extend(flood.crests);
             watch.take_over(told);
             (watch.standing().high.len() > own).then(|| watch.rule().name.clone())
         };
@@ -61,14 +70,21 @@ impl Floods {
     /// Takes what these watches say now. The floods of a rule that is taken out of the file wait for its return.
     pub(crate) fn keep<'a>(&mut self, watches: impl Iterator<Item = &'a Watch> + Clone) {
         let floods = watches.map(|watch| {
-            let high = watch.standing().high.into_iter().map(|(id, it)| (id, it.figure.0, it.evidence));
-            (watch.rule().name.clone(), Flood { measure: watch.rule().measure(), high: high.collect() })
+            let Standing { high, crests, .. } = watch.standing();
+            let high = high.into_iter().map(|(id, it)| (id, it.figure.0, it.evidence)).collect();
+            let crests = Vec::from_iter(crests);
+            (watch.rule().name.clone(), Flood { measure: watch.rule().measure(), high, crests })
         });
-        let mut digest = DefaultHasher::new();
-        floods.clone().for_each(|it| it.hash(&mut digest));
-        if std::mem::replace(&mut self.kept, digest.finish()) == self.kept {
+        let (mut highs, mut crests) = <(DefaultHasher, DefaultHasher)>::default();
+        for (name, flood) in floods.clone() {
+            (name, flood.measure, flood.high).hash(&mut highs);
+            flood.crests.iter().for_each(|(_, (date, _))| date.hash(&mut crests));
+        }
+        let are_crests_due = self.crests.0 != crests.finish() && self.crests.1.elapsed() >= CRESTS_KEPT_EVERY;
+        if self.kept == highs.finish() && !are_crests_due {
             return;
         }
+        (self.kept, self.crests) = (highs.finish(), (crests.finish(), Instant::now()));
         let mut all = self.read();
         all.extend(floods);
         all.retain(|_, it| !it.high.is_empty());

@@ -73,7 +73,7 @@ fn a_late_follower_passes_no_reading_before_it_has_the_rules_and_the_suspensions
 }
 
 #[test]
-fn a_flood_does_not_wait_for_ever_for_statements() {
+fn a_flood_does_not_wait_for_ever_for_statements_and_a_suspension_among_them_then_takes_its_gauge_out() {
     let site = staffed();
     adopt(&site, &level(0, 3));
     say(&site, "ann", "suspend gauge-0 --for 1h --reason lifted");
@@ -81,4 +81,6 @@ fn a_flood_does_not_wait_for_ever_for_statements() {
     let _proxy = withhold_statements(&site);
     let _follower = follow(&site, "file", &format!("--rules next.toml --from {from}"));
     expect(&site, &["file"], ALERT, "gauge-0");
+    fs::remove_file(site.path("withheld")).unwrap();
+    expect(&site, &["file"], UNKNOWN, "gauge-0 is suspended");
 }
