@@ -78,8 +78,15 @@ pub struct Received {
     pub is_stripped: bool,
     /// When the tipping reading was logged. Documents of earlier releases may not say.
     pub logged: Option<TimeProof>,
+    /// When it was sealed, if its life counts from that.
+    pub sealing: Option<Sealing>,
     pub(crate) elements: Vec<Element>,
 }
+
+/// The first mark that dates a reading's round, and the mark before that. The first rounds after an outage carry a log time
+/// from before it, so only these show when such a reading was saved.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealing(pub [Receipt; 2]);
 
 /// What a document's identifier says.
 pub struct Identifier<'a> {
@@ -113,6 +120,8 @@ struct Tipping {
     /// That of the mark which dates its reading.
     #[serde(skip_serializing_if = "Option::is_none")]
     mark: Option<Receipt>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sealing: Option<Sealing>,
 }
 
 // CAP fixes the order of elements, and these fields are in that order.
@@ -222,10 +231,40 @@ impl Draft {
         receipts: &[Receipt],
         mark: Option<&Receipt>,
     ) -> Message {
+        self.message_sealed(roster, rules, receipts, (mark, None))
+    }
+
+    /// Whether its life would count from this time, were that when its reading was sealed.
+    pub(crate) fn is_late_at(&self, rules: &Rules, mark: &Receipt, time_ms: u64) -> bool {
+        let is_late = |rule| is_late(rule, life_begins_ms(rule, self.at, [logged_ms(mark), None]), time_ms);
+        rules.rules.iter().find(|rule| rule.name == self.rule).is_some_and(is_late)
+    }
+
+    /// The same document with the proof of when that reading was sealed, if that lengthens its life.
+    pub fn message_sealed(
+        &self,
+        roster: &Roster,
+        rules: &Rules,
+        receipts: &[Receipt],
+        (mark, sealing): (Option<&Receipt>, Option<&Sealing>),
+    ) -> Message {
+        let counts = |it: &&Sealing| {
+            mark.is_some_and(|mark| it.time_ms(mark).is_some_and(|ms| self.is_late_at(rules, mark, ms)))
+        };
         let rule = rules.rules.iter().find(|rule| rule.name == self.rule).expect("the caller has its rule");
         let summary = format!("{}. {}", headline(rule, !self.clears.is_empty()), self.description);
-        let xml = write(roster, rules, rule, self, receipts, mark);
+        let xml = write(roster, rules, rule, self, receipts, (mark, sealing.filter(counts)));
         Message { identifier: identifier(roster, rule, self.at, self.clears.is_empty()), summary, xml }
+    }
+}
+
+impl Sealing {
+    /// When this mark's round was sealed, unless these are not the first to show it. Any later mark would give a longer life.
+    pub(crate) fn time_ms(&self, mark: &Receipt) -> Option<u64> {
+        let (Self([before, first]), round) = (self, mark.entry.mark()?.round);
+        let (earlier, later) = (before.entry.mark()?, first.entry.mark()?);
+        let is_first = later.previous == Some(before.index) && earlier.dated < round && round <= later.dated;
+        later.time.unix_ms().filter(|_| is_first)
     }
 }
 
@@ -270,6 +309,7 @@ impl Received {
             Some(encoded) => serde_json::from_slice(&STANDARD.decode(encoded)?)?,
             None => tipping.iter().map(|it| it.receipt.clone()).collect(),
         };
+        let sealing = tipping.as_ref().and_then(|it| it.sealing.clone());
         let logged =
             tipping.and_then(|it| Some(TimeProof { receipt: it.receipt, mark: it.mark?, later: None }));
         let named = text("references").unwrap_or_default().split_whitespace().map(referred_to);
@@ -295,7 +335,7 @@ impl Received {
             },
         };
         let is_stripped = text("derefUri").is_none();
-        Ok(Self { claim, receipts, is_stripped, logged, elements })
+        Ok(Self { claim, receipts, is_stripped, logged, sealing, elements })
     }
 }
 
@@ -328,7 +368,7 @@ fn write(
     rule: &Rule,
     draft: &Draft,
     receipts: &[Receipt],
-    mark: Option<&Receipt>,
+    (mark, sealing): (Option<&Receipt>, Option<&Sealing>),
 ) -> String {
     let (at, network, cleared) = (draft.at, hex::encode(roster.params().network), !draft.clears.is_empty());
     let reference = |at: &Moment| {
@@ -340,11 +380,15 @@ fn write(
         vec![("network", network), ("index", at.index.to_string()), ("rule", rule.name.clone())];
     parameters.extend(draft.origin.map(|(version, _)| ("rulesVersion", version.to_string())));
     parameters.extend(draft.from().map(|from| ("from", from.to_string())));
-    let logged_ms = mark.and_then(|it| it.entry.mark()?.time.unix_ms()).filter(|ms| is_late(rule, at, *ms));
-    let tipping = |receipt: &Receipt| Tipping { receipt: receipt.clone(), mark: mark.cloned() };
+    let times = mark.map_or([None; 2], |mark| [logged_ms(mark), sealing.and_then(|it| it.time_ms(mark))]);
+    let tipping = |receipt: &Receipt| Tipping {
+        receipt: receipt.clone(),
+        mark: mark.cloned(),
+        sealing: sealing.cloned(),
+    };
     // CAP tells a forwarder to drop the resource's content, and to keep parameters.
     parameters.extend(receipts.first().map(|it| ("receipt", json(tipping(it)))));
-    let expires = cap_time(logged_ms.unwrap_or(at.time_ms).saturating_add(life_ms(rule, at.index, receipts)));
+    let expires = cap_time(life_begins_ms(rule, at, times).saturating_add(life_ms(rule, at.index, receipts)));
     let receipts = json(receipts);
     let info = Info {
         response_type: cleared.then_some("AllClear"),
@@ -416,9 +460,21 @@ impl<'a> Info<'a> {
     }
 }
 
-/// Whether a document's life counts from when its reading was logged, and not from its date. The gauge's clock may be far behind.
-fn is_late(rule: &Rule, at: Moment, logged_ms: u64) -> bool {
-    logged_ms.saturating_sub(at.time_ms) > rule.expires_after_ms as u64 / LATE_PARTS
+/// A document's life counts from its reading's date, unless that was logged or sealed much later. The gauge's clock may be far
+/// behind, or the valley may have been down.
+fn life_begins_ms(rule: &Rule, at: Moment, times: [Option<u64>; 2]) -> u64 {
+    times
+        .into_iter()
+        .flatten()
+        .fold(at.time_ms, |since, ms| if is_late(rule, since, ms) { ms } else { since })
+}
+
+fn is_late(rule: &Rule, since_ms: u64, time_ms: u64) -> bool {
+    time_ms.saturating_sub(since_ms) > rule.expires_after_ms as u64 / LATE_PARTS
+}
+
+pub(crate) fn logged_ms(mark: &Receipt) -> Option<u64> {
+    mark.entry.mark()?.time.unix_ms()
 }
 
 /// An alert of silence bears the date of the last reading before it, and must outlast that silence.

@@ -63,7 +63,7 @@ pub enum Support {
 }
 
 /// A document, and the receipt of the reading that it says tipped its rule. All these receipts must be verified, and so must
-/// [`Received::logged`].
+/// [`Received::logged`] and [`Received::sealing`].
 #[derive(Clone, Copy)]
 pub struct Case<'a> {
     roster: &'a Roster,
@@ -222,12 +222,12 @@ impl<'a> Case<'a> {
     }
 
     fn compare(&self, draft: &Draft) -> Result<(), Mismatch> {
-        let Received { claim, receipts, is_stripped, logged, elements } = self.received;
+        let Received { claim, receipts, is_stripped, logged, sealing, elements } = self.received;
         if !is_stripped && claim.evidence != draft.evidence {
             return Err(Mismatch::Evidence(draft.evidence.clone()));
         }
-        let derived =
-            draft.message(self.roster, self.rules, receipts, logged.as_ref().map(|it| &it.mark)).xml;
+        let times = (logged.as_ref().map(|it| &it.mark), sealing.as_ref());
+        let derived = draft.message_sealed(self.roster, self.rules, receipts, times).xml;
         let derived = xml::elements(&derived, NAMESPACE).expect("a follower's document is sound");
         // CAP has a forwarder put a link in the place of the receipts.
         let counts =

@@ -6,7 +6,7 @@ mod world;
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use tidewatch_follower::cap::{Draft, INHERITED, Received};
+use tidewatch_follower::cap::{Draft, INHERITED, Received, Sealing};
 use tidewatch_follower::recheck::Support::{Whole, Wording};
 use tidewatch_follower::recheck::{Case, Replay, Support};
 use tidewatch_proof::{
@@ -364,6 +364,33 @@ fn an_alert_from_a_clock_that_is_days_behind_has_not_expired_when_it_is_raised()
     let xml = log.xml(&log.documents[0]);
     assert_eq!((expiry(&xml), log.verdict(&xml)), ("2027-01-25T08:00:05", Some(Whole)));
     assert_eq!(log.verdict(&xml.replace("<expires>2027", "<expires>2028")), None);
+}
+
+#[test]
+fn an_alert_that_was_saved_after_an_outage_of_days_lasts_from_the_first_mark_that_dates_it_and_no_other() {
+    let mut log = Log::new(LEVEL).read(0, &[(0, 4.0)]);
+    let (round, mut previous) = (log.entries[1].number(), Some(2));
+    for days in [4, 5] {
+        let time = LogTime::from_bits(START_SECONDS + 86_400 * days);
+        log.entries
+            .push(Mark { round: round + days, dated: round, time, previous, ..Mark::default() }.to_entry());
+        previous = Some(log.entries.len() as u64 - 1);
+    }
+    let draft = Draft::new(&VALLEY.roster, log.watch.rule(), log.documents[0].clone());
+    let sealing = |indices: [u64; 2]| Sealing(indices.map(|index| log.receipt(index)));
+    let xml = |indices| {
+        let (mark, sealing) = (log.receipt(1), sealing(indices));
+        draft.message_sealed(&VALLEY.roster, &log.rules, &[log.receipt(0)], (Some(&mark), Some(&sealing))).xml
+    };
+    let true_one = xml([2, 3]);
+    assert_eq!((expiry(&true_one), log.verdict(&true_one)), ("2027-01-22T08:00:00", Some(Whole)));
+    for others in [[3, 4], [2, 4]] {
+        assert_eq!(xml(others), log.xml(&log.documents[0]));
+        let [own, other] = [[2, 3], others].map(|it| serde_json::to_string(&sealing(it)).unwrap());
+        let forged = true_one.replace(&own, &other);
+        assert_ne!(forged, true_one);
+        assert_eq!(log.verdict(&forged.replace("<expires>2027-01-22", "<expires>2027-01-23")), None);
+    }
 }
 
 /// A log with one round of a gauge's readings, a minute apart.

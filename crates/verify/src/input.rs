@@ -69,9 +69,17 @@ impl Input {
             let (proofs, logged) = match &alert {
                 Some(Alert { received, .. }) => (
                     received.receipts.iter().map(|it| Proof::Bare(it.clone().into())).collect(),
-                    received.logged.clone().map(|it| Proof::Dated(it.into())),
+                    (received.logged.iter().map(|it| Proof::Dated(it.clone().into())))
+                        .chain(
+                            received
+                                .sealing
+                                .iter()
+                                .flat_map(|it| it.0.clone())
+                                .map(|it| Proof::Bare(it.into())),
+                        )
+                        .collect(),
                 ),
-                None => (parse_proofs(&text)?, None),
+                None => (parse_proofs(&text)?, Vec::new()),
             };
             ensure!(alert.is_some() || !proofs.is_empty(), "there is no receipt to verify");
             // One that cannot be judged must not hide a false one behind it.
