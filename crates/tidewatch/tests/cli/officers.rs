@@ -72,6 +72,37 @@ fn a_statement_has_receipts_keeps_its_words_as_text_and_is_in_no_export() {
 }
 
 #[test]
+fn a_revocation_names_the_logged_rules_that_it_leaves_unknown() {
+    let site = staffed();
+    let rules = [
+        ("all", ""),
+        ("own", "gauges = { gauge-1 = 1 }"),
+        ("other", "gauges = { gauge-3 = 3 }"),
+        ("agreed", "agree = 2"),
+        ("silent", "take = 'silence'"),
+    ];
+    let rule = |(name, keys)| {
+        format!("[[rule]]\nname = '{name}'\nkind = 'level'\nabove = 3\nsilent_after = '1h'\n{keys}\n")
+    };
+    site.write("next.toml", &format!("sender = 'a@b'\n{}", rules.map(rule).concat()));
+    decide(&site, "propose next.toml");
+    let named = |gauge| {
+        let output = site.output(&format!("roster revoke {gauge}"), "");
+        assert!(output.status.success(), "{output:?}");
+        let said = String::from_utf8(output.stderr).unwrap();
+        Vec::from_iter(
+            rules
+                .map(|it| it.0)
+                .into_iter()
+                .filter(|name| said.contains(&format!("rule {name:?} will NEVER"))),
+        )
+    };
+    assert_eq!(named("gauge-1"), ["all", "own"]);
+    assert_eq!(named("gauge-2"), ["all", "own", "agreed"]);
+    assert!(site.run("roster show", "").contains("it stays unknown until"));
+}
+
+#[test]
 fn a_name_that_is_another_gauges_id_suspends_neither() {
     let site = staffed();
     enact(&site, "set-gauge gauge-3 --name 1");

@@ -1,3 +1,4 @@
+mod blinded;
 pub(super) mod change_file;
 pub(super) mod copy;
 mod enact;

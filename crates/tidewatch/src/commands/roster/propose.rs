@@ -14,7 +14,7 @@ use tidewatch_proof::{
 };
 
 use super::change_file::ChangeFile;
-use super::{RosterPath, list, show, words};
+use super::{RosterPath, blinded, list, show, words};
 
 const VALID_FOR: Duration = Duration::from_hours(30 * 24);
 /// A change that has not been added to for this long may have been given up, and must not slip into the next.
@@ -232,7 +232,8 @@ impl Draft {
         };
         let successor = file.successor(&roster)?;
         file.save(&self.change)?;
-        show::describe(&roster, &successor, &mut file, &self.change, json)
+        show::describe(&roster, &successor, &mut file, &self.change, json)?;
+        blinded::warn_of(roster, &successor.file)
     }
 
     /// The roster that the file leads to, and the file. A change that has been applied is replaced.

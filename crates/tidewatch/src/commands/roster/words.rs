@@ -62,6 +62,15 @@ pub(super) fn effects(roster: &Roster, next: &Successor) -> Vec<String> {
                 .map(|what| format!("Changes, for {who}, its {what}.")),
         );
     }
+    let is_revoked =
+        |(old, new): (&SensorRecord, &SensorRecord)| !old.officer && old.is_active() && !new.is_active();
+    if old.sensors.iter().zip(&new.sensors).any(is_revoked) {
+        lines.push(
+            "Leaves each revoked gauge in doubt for every rule that watches it, as one with no list of gauges does. Unless such a \
+             rule needs more gauges to agree, it stays unknown until the gauge is rekeyed or taken out of it."
+                .into(),
+        );
+    }
     if lines.is_empty() {
         lines.push("Only ends the epoch.".into());
     }
