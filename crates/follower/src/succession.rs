@@ -22,6 +22,8 @@ pub struct Heir {
     since_start: Vec<Alert>,
     /// The entries with a value that is invalid under its rule, or that a suspension hides.
     ruled_out: BTreeSet<u64>,
+    /// Each gauge's last high reading.
+    highs: BTreeMap<SensorId, (Moment, Vote)>,
 }
 
 /// The identifiers that one rule's documents have had.
@@ -70,8 +72,8 @@ pub(crate) fn has_subject(rule: &Rule, gauge: Option<SensorId>) -> bool {
 impl Heir {
     /// For a watch that has yet to read the log from `from` on, and is to serve it from `start` on.
     pub fn new(watch: Watch, from: u64, start: u64) -> Self {
-        let (last, since_start, ruled_out) = Default::default();
-        Self { watch, from, start, last, since_start, ruled_out }
+        let (last, since_start, ruled_out, highs) = Default::default();
+        Self { watch, from, start, last, since_start, ruled_out, highs }
     }
 
     pub(crate) fn watch_mut(&mut self) -> &mut Watch {
@@ -82,6 +84,7 @@ impl Heir {
     pub fn read(&mut self, stretch: &Stretch, from: u64) {
         let look = |watch: &Watch, Record { index, logged, payload }: Record<'_>| {
             let (rule, Payload::Reading(reading)) = (watch.rule(), payload) else { return };
+            self.highs.extend(watch.last_if_high().map(|it| (reading.sensor, it.clone())));
             // A stand-in may have gone high before it had the officers' statements.
             let is_hidden = rule.take != Take::Silence && watch.is_suspended(reading.sensor, logged);
             if is_hidden || !rule.is_credible(reading, LogTime::NONE) {
@@ -98,9 +101,10 @@ impl Heir {
 
     /// Has its watch go on from what was `told` by this log time. The only documents that follow are those that were missed, and
     /// those that put right which alerts stand. None takes an identifier that is used, since receivers would drop it as a
-    /// repeat. Nor is an alert dated before an all-clear that has gone out, nor does an all-clear precede its alert.
+    /// repeat. An alert that would precede an all-clear that has gone out moves to the newest high reading, and is dated after
+    /// that. No all-clear precedes its alert.
     pub fn succeed(self, mut told: Standing, time: LogTime, used: &Used) -> (Watch, Vec<Alert>) {
-        let Self { mut watch, from, mut last, mut since_start, ruled_out, .. } = self;
+        let Self { mut watch, from, mut last, mut since_start, ruled_out, highs, .. } = self;
         // It must have read all of a figure's readings, and so know what the others show.
         told.high.retain(|_, Vote { evidence, .. }| {
             evidence.iter().any(|it| *it < from) || !evidence.iter().any(|it| ruled_out.contains(it))
@@ -119,15 +123,17 @@ impl Heir {
         let missed = since_start.iter().chain(last.values().filter(|it| it.is_all_clear()));
         let mut documents = Vec::from_iter(missed.filter(|it| !is_used(it) && told.add(it)).cloned());
         for mut alert in watch.take_over(told).iter().filter_map(|it| last.remove(it)) {
-            let place = alert.at.place();
-            let Some(turn) = used.turns.get(&place).map_or(Some(0), |turn| turn.checked_add(1)) else {
-                watch.withdraw(&alert);
-                continue;
-            };
-            let all_clear = used.furthest.get(&alert.gauge).filter(|it| **it > place);
-            if turn > 0 || all_clear.is_some() {
-                // Its reading may be from a gauge that the edit has taken out.
-                let is_unread = watch.last().map(|last| last.place()) < all_clear.copied();
+            let furthest = used.furthest.get(&alert.gauge).copied();
+            if is_used(&alert) || furthest > Some(alert.at.place()) {
+                alert = watch.raise_anew(alert, &highs);
+                let Some(turn) =
+                    used.turns.get(&alert.at.place()).map_or(Some(0), |turn| turn.checked_add(1))
+                else {
+                    watch.withdraw(&alert);
+                    continue;
+                };
+                // The all-clear's reading may be from a gauge that the edit has taken out.
+                let is_unread = watch.last().map(|last| last.place()) < furthest;
                 watch.postdate(&mut alert, time.unix_ms().filter(|_| is_unread).unwrap_or(0), turn);
             }
             documents.push(alert);

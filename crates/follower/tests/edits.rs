@@ -110,7 +110,7 @@ impl<'a> Follower<'a> {
             let is_edit = world.versions.get(it.version + 1).is_some_and(|(start, _)| *start == stretch.from);
             let first = read_back(round);
             if is_edit || first.is_some() {
-                let high = it.high();
+                let high = it.flooded(round);
                 it.version += usize::from(is_edit);
                 it.take_over(first.unwrap_or(0)..round);
                 assert!(is_edit || it.high().is_superset(&high), "seed {seed}: a kill has lowered a gauge");
@@ -118,7 +118,7 @@ impl<'a> Follower<'a> {
                     it.expect_standing_alerts(seed, round);
                 }
             }
-            let (high, documents) = (it.high(), stretch.run(&mut it.watch, 0));
+            let (high, documents) = (it.flooded(round), stretch.run(&mut it.watch, 0));
             it.send(documents);
             let is_kept = !world.backlog.contains(&round) || it.high().is_superset(&high);
             assert!(is_kept, "seed {seed}: a row from before its flood has lowered a gauge");
@@ -146,6 +146,20 @@ impl<'a> Follower<'a> {
 
     fn high(&self) -> BTreeSet<SensorId> {
         self.watch.standing().high.into_keys().collect()
+    }
+
+    /// The high gauges whose newest reading before this round, by its date, is valid and above the present threshold.
+    fn flooded(&self, round: usize) -> BTreeSet<SensorId> {
+        let (rule, entries) =
+            (self.watch.rule(), self.world.rounds[..round].iter().flat_map(|it| &it.entries));
+        let readings = Vec::from_iter(entries.flat_map(Entry::readings));
+        let is_flooded = |gauge: &SensorId| {
+            let newest = readings.iter().filter(|it| it.sensor == *gauge).max_by_key(|it| it.time_ms);
+            let measured =
+                newest.filter(|it| rule.is_credible(it, LogTime::NONE)).and_then(|it| rule.measured(it));
+            measured.is_some_and(|it| rule.figure(it) > rule.limits(*gauge).above)
+        };
+        self.high().into_iter().filter(is_flooded).collect()
     }
 
     /// Wherever the rule holds over the log alone, the newest document must be an alert.

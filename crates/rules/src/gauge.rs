@@ -129,8 +129,9 @@ impl Gauge {
         }
     }
 
+    /// The date up to which a high gauge has not come down. It may be high by another rule's word, with no crest of its own.
     pub(crate) fn crest(&self) -> Option<(i64, LogTime)> {
-        Some((self.low.crest()?, self.logged))
+        Some((self.low.crest().unwrap_or(0).max(self.present()), self.logged)).filter(|(date, _)| *date > 0)
     }
 
     /// Takes over another watch's [crest](Self::crest), unless it has read as far itself. That of a window can lie a window

@@ -60,6 +60,8 @@ pub struct Watch {
     known: Known,
     /// The last record. Those of one pack have one index, and no snapshot falls between them.
     last: Option<Moment>,
+    /// The last that has shown its gauge high.
+    last_high: Option<(Moment, Vote)>,
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -101,6 +103,7 @@ impl Watch {
             gauges: BTreeMap::new(),
             holdouts: Vec::new(),
             last: None,
+            last_high: None,
             known: Known { start, ..Known::default() },
         }
     }
@@ -120,7 +123,14 @@ impl Watch {
         }
         let (name, condition, known, gauges) = <(String, String, _, _)>::deserialize_reader(snapshot)?;
         let rule = rules.iter().find(|it| it.name == name && it.condition() == condition);
-        Ok(rule.map(|rule| Self { rule: rule.clone(), gauges, holdouts: Vec::new(), last: None, known }))
+        Ok(rule.map(|rule| Self {
+            rule: rule.clone(),
+            gauges,
+            holdouts: Vec::new(),
+            last: None,
+            last_high: None,
+            known,
+        }))
     }
 
     /// Goes on under whichever of these rules has its name and its condition, if any has.
@@ -329,6 +339,25 @@ impl Watch {
         }
     }
 
+    /// The last record with its figure, if it has shown its gauge high.
+    pub fn last_if_high(&self) -> Option<&(Moment, Vote)> {
+        self.last_high.as_ref().filter(|(at, _)| Some(*at) == self.last)
+    }
+
+    /// Puts an alert at the newest of these [high readings](Self::last_if_high) in the place of one that stands, if any of its
+    /// high gauges has one.
+    pub fn raise_anew(&mut self, alert: Alert, highs: &BTreeMap<SensorId, (Moment, Vote)>) -> Alert {
+        let own = alert.gauge.map_or(highs.range(..), |own| highs.range(own..=own));
+        let own =
+            own.filter(|(id, (at, _))| self.known.high.contains_key(id) && at.place() > alert.at.place());
+        let holds = self.known.high.len() >= self.rule.agree.unwrap_or(1);
+        let Some((sensor, (at, vote))) = own.max_by_key(|(_, (at, _))| at.place()).filter(|_| holds) else {
+            return alert;
+        };
+        self.withdraw(&alert);
+        self.go_up(*sensor, *at, vote.clone()).pop().expect("it holds, and has no alert")
+    }
+
     /// Dates an alert that stands at the second after the newest reading of its gauges, or after `floor_ms` if that is later,
     /// and gives it this turn.
     pub fn postdate(&mut self, alert: &mut Alert, floor_ms: u64, turn: u8) {
@@ -448,7 +477,10 @@ impl Watch {
             }
         }
         match shown {
-            Some(Shown::High(vote)) => return self.go_up(sensor, at, vote),
+            Some(Shown::High(vote)) => {
+                self.last_high = Some((at, vote.clone()));
+                return self.go_up(sensor, at, vote);
+            }
             Some(Shown::Low(vote)) => self.come_down(sensor, at, vote),
             Some(Shown::Fallen) => self.known.fallen.extend(self.known.high.remove_entry(&sensor)),
             None => {}

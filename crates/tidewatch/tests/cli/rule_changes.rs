@@ -127,7 +127,12 @@ fn a_flood_after_an_edit_has_an_identifier_of_its_own_though_the_new_rule_would_
     follower.wait_for("ENDED");
     follower.stop();
     let mut follower = follow_a_level(&site, "above = 3\nclear = 2.5");
-    follower.wait_for("the rules have read the log again");
+    let again = follower.wait_for(&format!("-{}-r.again1:", site.index(0)));
+    assert_eq!(
+        site.output(&format!("verify --rules level.toml {}", file_of(&again)), "").status.code(),
+        Some(3)
+    );
+    follower.wait_for(&format!("-{}-r: All clear", site.submit(0, "level=2")["index"]));
     let alert = follower.wait_for(&format!("-{}-r:", site.submit(0, "level=6")["index"]));
     site.run(&format!("verify --rules level.toml {}", file_of(&alert)), "");
 }

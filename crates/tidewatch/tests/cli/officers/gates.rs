@@ -43,7 +43,7 @@ pub(super) fn documents(site: &Site, name: &str, count: usize) -> Vec<String> {
         let files =
             fs::read_dir(site.path(name)).ok()?.filter_map(|it| it.ok()?.file_name().into_string().ok());
         let mut files = Vec::from_iter(files.filter(|it| it.ends_with(".xml")));
-        files.sort_by_key(|it| it.split('-').nth(2).and_then(|index| index.parse::<u64>().ok()));
+        files.sort_by_key(|it| (it.split('-').nth(2).and_then(|index| index.parse::<u64>().ok()), it.len()));
         Some(files)
     };
     eventually(
@@ -419,14 +419,37 @@ fn the_alert_of_a_lowered_threshold_is_dated_after_the_all_clear_before_it_with_
     let claim = |path: &String| Received::parse(&site.read(path)).unwrap().claim;
     let [light, whole] = paths.each_ref().map(|all| Vec::from_iter(all.iter().map(claim)));
     assert_eq!(light, whole);
-    let [lowered, _, ended, last] = &light[..] else { panic!("{light:?}") };
+    let [_, ended, lowered, last] = &light[..] else { panic!("{light:?}") };
     assert!(ended.at.time_ms < lowered.at.time_ms && lowered.at.time_ms <= last.at.time_ms, "{light:?}");
     assert_eq!(last.clears, [lowered.at]);
     site.run("evidence r --out night.json", "");
     for sources in ["verify", "verify --offline night.json"] {
         site.run(&format!("{sources} {}", paths[0].join(" ")), "");
     }
-    assert_eq!(site.output(&format!("verify --rules next.toml {}", paths[0][0]), "").status.code(), Some(3));
+    assert_eq!(site.output(&format!("verify --rules next.toml {}", paths[0][2]), "").status.code(), Some(3));
+}
+
+#[test]
+fn a_drowned_gauge_has_a_new_alert_after_a_return_to_an_earlier_threshold_and_officers_can_acknowledge_it() {
+    let site = staffed();
+    adopt(&site, &level(0, 3));
+    let _light = follow(&site, "light", "--logged-rules");
+    site.submit(0, "level=4");
+    adopt(&site, &level(0, 5));
+    let last = site.submit(0, "level=4.1")["index"].clone();
+    documents(&site, "light", 2);
+    adopt(&site, &level(0, 3));
+    let _whole = follow(&site, "whole", "--logged-rules --whole-log");
+    let [light, whole] = ["light", "whole"].map(|name| documents(&site, name, 3));
+    assert!(light == whole && light[2].ends_with(&format!("-{last}-r.again1.xml")), "{light:?} {whole:?}");
+    site.run(&format!("verify light/{}", light[2]), "");
+    expect_on_the_page(&site, 0, "alert");
+    say(&site, "ann", &format!("ack {}", light[2].trim_end_matches(".xml")));
+    let standing = || site.get(0, "/page/river.json")["rules"][0]["standing"].clone();
+    eventually(
+        || standing().to_string(),
+        || Some(standing()).filter(|it| it["count"] == 1 && it["unacknowledged"] == 0),
+    );
 }
 
 #[test]
