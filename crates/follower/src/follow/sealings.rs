@@ -9,11 +9,11 @@ use tidewatch_rules::Rules;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::outputs::RETRY_AFTER;
 use crate::cap::{Draft, Sealing, logged_ms};
 
 /// Log time steps within this, unless the quorum is lost again. All documents of one log time share the wait.
 const WAIT_MAX: Duration = Duration::from_secs(15);
+const ASK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Sealings {
@@ -52,7 +52,7 @@ impl Sealings {
                     return None;
                 }
                 // A liar can leave the later mark out, or give another than the first.
-                sleep(RETRY_AFTER).await;
+                sleep(ASK_EVERY).await;
                 reader = reader.asking_the_next();
                 later = reader.time_proof(draft.at.index).await.ok().and_then(|it| it.later);
             }
