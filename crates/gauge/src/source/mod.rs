@@ -19,6 +19,7 @@ mod stored_cursor;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod unread;
 mod watch;
 mod zeros;

@@ -2,10 +2,9 @@
 //!
 //! Each poll becomes a row of JSON in a pipe of the gauge's own, so the declaration, the counters and the intake treat it
 //! as any logger's. The row is dated when the sensor was asked, so no wait makes a value look newer than it is. Each poll
-//! has its own connection, so no late answer can pass for the next, and gauges can share a gateway that takes few.
+//! has its own connection, so no late answer can pass for the next, and the gauges behind one gateway [take turns](super::turns).
 
 use std::collections::BTreeSet;
-use std::error::Error;
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
@@ -18,16 +17,22 @@ use tidewatch_net::{Dialer, Target};
 use tidewatch_proof::Kind;
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_modbus::client::{Client, tcp};
-use tokio_modbus::{Request, Response, Slave};
+use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
 use super::Outlet;
+use super::turns::Turns;
 use crate::{Declaration, Notice};
 
 const PORT: u16 = 502;
 /// For a connection, and for each answer. A gateway to a slow serial line takes about a second.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A poll that is turned away is tried again after a pause of so many milliseconds. It varies, since another process may
+/// poll the same gateway in step.
+const PAUSE_MS: std::ops::Range<u64> = 50..400;
+/// For how long that goes on, if half a period is longer.
+const TRIES_FOR: Duration = Duration::from_secs(10);
 
 /// A sensor, and what to read from it how often.
 pub struct Poll {
@@ -35,6 +40,18 @@ pub struct Poll {
     unit: u8,
     registers: Vec<Register>,
     every: Every,
+}
+
+/// What one try has brought.
+#[derive(Default)]
+struct Answers {
+    /// A member of JSON for each value.
+    values: String,
+    faults: BTreeSet<String>,
+    /// Whether the wait for it ran out.
+    is_silent: bool,
+    /// Whether a connection failed at once, or the sensor was busy. Another try may then do better.
+    is_turned_away: bool,
 }
 
 /// A host and a port.
@@ -105,12 +122,11 @@ impl Poll {
         let (mut ticks, mut told) = (interval(self.every.0), None);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let name = format!("Modbus unit {} at {}:{}", self.unit, self.device.0, self.device.1);
+        let (turns, mut was_silent) = (Turns::at(&self.device.0, self.device.1), false);
         loop {
             ticks.tick().await;
-            let (time, mut values, mut faults) = (Timestamp::now(), String::new(), BTreeSet::new());
-            if let Err(why) = self.ask(&mut values, &mut faults).await {
-                faults.insert(why.to_string());
-            }
+            let (time, Answers { values, faults, is_silent, .. }) = self.poll(&turns, was_silent).await;
+            was_silent = is_silent;
             if told.as_ref() != Some(&faults) {
                 let absent = |why: &String| Notice::Absent(name.clone().into(), why.clone());
                 let well = faults.is_empty().then(|| Notice::Listening(name.clone()));
@@ -125,21 +141,50 @@ impl Poll {
         }
     }
 
-    /// Adds a member of JSON for each value that it gets. A register that the sensor refuses costs no other.
-    async fn ask(
-        &self,
-        values: &mut String,
-        faults: &mut BTreeSet<String>,
-    ) -> Result<(), Box<dyn Error + Send + Sync>> {
+    /// The fullest try, and when that began.
+    async fn poll(&self, turns: &Turns, is_silent: bool) -> (Timestamp, Answers) {
+        let (mut deadline, mut best) = (None, None::<(Timestamp, Answers)>);
+        loop {
+            let turn = turns.wait(is_silent).await;
+            let deadline = *deadline.get_or_insert(Instant::now() + TRIES_FOR.min(self.every.0 / 2));
+            let (time, mut answers) = (Timestamp::now(), Answers::default());
+            if let Err(why) = self.ask(&mut answers).await {
+                answers.is_turned_away |= !answers.is_silent;
+                answers.faults.insert(why);
+            }
+            drop(turn);
+            let is_last = !answers.is_turned_away || answers.is_silent || Instant::now() >= deadline;
+            let count = |it: &Answers| it.values.matches(',').count();
+            let fullest = best.filter(|(_, it)| count(it) > count(&answers)).unwrap_or((time, answers));
+            if is_last {
+                return fullest;
+            }
+            best = Some(fullest);
+            sleep(Duration::from_millis(rand::random_range(PAUSE_MS))).await;
+        }
+    }
+
+    /// A register that the sensor refuses costs no other.
+    async fn ask(&self, answers: &mut Answers) -> Result<(), String> {
+        let Answers { values, faults, is_silent, is_turned_away } = answers;
         let Device(host, port) = self.device.clone();
         let target = Target { host, port, likely_ip: None, is_tls: false, patience: PATIENCE };
-        let stream = timeout(2 * PATIENCE, Dialer::installed().connect(&target))
-            .await
-            .or(Err("it cannot be reached"))??;
+        let began = Instant::now();
+        let stream = timeout(2 * PATIENCE, Dialer::installed().connect(&target)).await;
+        *is_silent = !matches!(stream, Ok(Ok(_))) && began.elapsed() >= PATIENCE;
+        let stream = stream.or(Err("it cannot be reached"))?.map_err(|why| why.to_string())?;
         let mut sensor = tcp::attach_slave(stream, Slave(self.unit));
         for register in &self.registers {
-            let answer =
-                timeout(PATIENCE, sensor.call(register.request())).await.or(Err("it does not answer"))??;
+            let answer = timeout(PATIENCE, sensor.call(register.request())).await;
+            *is_silent = answer.is_err();
+            let answer = answer.or(Err("it does not answer"))?.map_err(|why| match why {
+                // The library gives the thread's last error for a connection that has ended.
+                tokio_modbus::Error::Transport(_) => {
+                    "it has closed the connection, and may have too many".into()
+                }
+                why => why.to_string(),
+            })?;
+            *is_turned_away |= answer == Err(ExceptionCode::ServerDeviceBusy);
             let Register { kind, address, .. } = register;
             match answer.map(|it| register.value(it)) {
                 Ok(Some(value)) => *values += &format!(",\"{kind}\":{value}"),

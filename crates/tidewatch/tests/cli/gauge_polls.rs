@@ -1,6 +1,9 @@
 //! A gauge that polls a sensor, which is `pymodbus`.
 
+use std::io::{Read, Write};
+use std::net::TcpListener;
 use std::process::Command;
+use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -92,4 +95,50 @@ fn a_counter_loses_no_rain_to_a_kill_and_a_refused_register_costs_no_other() {
         let said = site.fail("gauge --config bad.toml", "");
         assert!(said.contains(cause), "{said}");
     }
+}
+
+/// A gateway that serves one connection at a time, and closes any other. It is busy at each unit's every other request,
+/// and has no answer from unit 0. Each other unit's registers hold its own number.
+fn narrow_gateway() -> u16 {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (port, line) = (listener.local_addr().unwrap().port(), Arc::new(Mutex::new([false; 8])));
+    std::thread::spawn(move || {
+        for (mut stream, line) in listener.incoming().flatten().zip(std::iter::repeat(line)) {
+            std::thread::spawn(move || {
+                let (mut request, mut was_busy) = ([0; 12], line.try_lock().ok()?);
+                stream.read_exact(&mut request).ok()?;
+                sleep(Duration::from_millis(100));
+                let unit = request[6];
+                was_busy[usize::from(unit)] ^= true;
+                let is_busy = was_busy[usize::from(unit)];
+                drop(was_busy);
+                let answer =
+                    if is_busy { vec![0, 3, unit, 0x83, 6] } else { vec![0, 5, unit, 3, 2, 0, unit] };
+                (unit > 0).then(|| stream.write_all(&[&request[..4], &answer].concat()));
+                stream.read(&mut request).ok()
+            });
+        }
+    });
+    port
+}
+
+#[test]
+fn all_gauges_behind_a_gateway_with_one_connection_have_their_first_poll_logged() {
+    let (site, port) = (Site::start(), narrow_gateway());
+    let gauge = |unit| {
+        let input =
+            format!("modbus = '127.0.0.1:{port}', unit_id = {unit}, register = ['level=holding:0:u16']");
+        format!(
+            "g{unit} = {{ key = 'sensors/{unit}.key', poll = '1h', declare.level.unit = 'm', {input} }}\n"
+        )
+    };
+    site.write(
+        "gauges.toml",
+        &format!("spools = 'spools'\n[gauge]\n{}", String::from_iter((0..6).map(gauge))),
+    );
+    let gauges = site.spawn("gauge --config gauges.toml");
+    for unit in 1..6 {
+        assert_eq!(wait_for(&site, &[f64::from(unit)]).sensor.0, unit);
+    }
+    gauges.wait_until_said("it does not answer");
 }
