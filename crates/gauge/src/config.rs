@@ -63,10 +63,25 @@ impl Config {
         let mut tables = std::mem::take(&mut file.gauge);
         if let Some(path) = file.list.as_ref().map(|list| folder.join(list)) {
             let (list, mut faults) = (List::load(&path)?, Faults::default());
+            let mut followers = BTreeMap::new();
             for row in
                 list.of_machine(file.machine.as_deref())?.into_iter().filter(|it| it.role == Role::Gauge)
             {
-                let gauge = file.of_row(row, tables.remove(row.name.as_str()).unwrap_or_default());
+                let table: Settings = tables.remove(row.name.as_str()).unwrap_or_default();
+                // Only its own table or declaration can give a gauge another part of a file.
+                let is_plain = table.declare.is_empty() && table.columns.is_none();
+                let gauge = file.of_row(row, table).and_then(|gauge| {
+                    let declaration = gauge.declaration.as_ref().or(file.declaration.as_ref());
+                    let input = gauge.follow.as_ref().map(|it| (folder.join(it), declaration.map(|it| folder.join(it))));
+                    match input.filter(|_| is_plain).and_then(|it| followers.insert(it, &row.name)) {
+                        Some(other) => Err(format!(
+                            "has the same `follow` and declaration as {}, so both would sign one logger's rows: give each \
+                             its own file, or a declaration of its own columns",
+                            quoted(other)
+                        )),
+                        None => Ok(gauge),
+                    }
+                });
                 let added = gauge.and_then(|gauge| checked.add(&file, &row.name, gauge, folder));
                 added.unwrap_or_else(|why| {
                     faults.add(row.line, format!("the gauge {} {why}", quoted(&row.name)))
@@ -241,6 +256,22 @@ mod tests {
         }
         assert!(with("declare.level.offset = 1.5").unwrap().contains("another `level.offset`"));
         assert!(with("follow = 'b.csv'").unwrap().contains("another `follow`"));
+    }
+
+    #[test]
+    fn a_copied_row_is_refused_unless_it_reads_its_own_part_of_the_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let with = |row, table| {
+            let list = format!("name,follow,declaration,level.offset\nweir,a.csv,,1\n{row}");
+            std::fs::write(folder.path().join("list.csv"), list).unwrap();
+            let text = format!("spools = 's'\nlist = 'list.csv'\ndeclaration = 'all.toml'\n{table}");
+            Config::parse(&text, folder.path(), None).err()
+        };
+        for row in ["ford,a.csv,,1", "ford,./a.csv,all.toml,2"] {
+            assert!(with(row, "").unwrap().contains("the same `follow` and declaration as `weir`"), "{row}");
+        }
+        assert_eq!([with("ford,b.csv", ""), with("ford,a.csv,ford.toml", "")], [None, None]);
+        assert_eq!(with("ford,a.csv", "gauge.ford.declare.level.from = 'Ford'"), None);
     }
 
     #[test]
