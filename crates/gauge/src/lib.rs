@@ -58,7 +58,7 @@ use self::restored::Inquiry;
 pub use self::settings::Settings;
 pub use self::source::{Poll, Source};
 pub use self::spool::Backlog;
-use self::spool::{Counts, Spool, is_unreadable};
+use self::spool::{Counts, Neighbours, Spool, is_unreadable};
 
 /// How often a start reads again what the disk has failed to read, and the pause before each try.
 const REREADS: (u32, Duration) = (10, Duration::from_millis(100));
@@ -155,12 +155,16 @@ impl Gauge {
         let roster = reader.roster();
         let sensor = roster.find_sensor(&secret.public()).ok_or(Error::UnknownKey)?;
         let network = roster.params().network;
-        let mut spool = open_spool(
-            folder,
-            network,
-            (sensor, digest(&[&secret.public().0])),
-            roster.params().restored_at > 0,
-        )?;
+        let neighbours = Neighbours::at(folder);
+        let open = || {
+            open_spool(
+                folder,
+                network,
+                (sensor, digest(&[&secret.public().0])),
+                roster.params().restored_at > 0,
+            )
+        };
+        let mut spool = neighbours.with_room(open)?;
         spool.doubt_receipts(true);
         last_seal::read(folder).iter().for_each(|seal| reader.recall_seal(seal));
         let (pacer, started) = (Arc::new(Mutex::new(Pacer::default())), Instant::now());
@@ -169,7 +173,7 @@ impl Gauge {
             reader,
             folder: folder.into(),
             counts: spool.counts(),
-            spool: Arc::new(Mutex::new(spool)),
+            spool: neighbours.admit(spool),
             in_flight: FuturesOrdered::new(),
             outcomes: VecDeque::new(),
             asking: Arc::default(),

@@ -10,6 +10,8 @@ pub(super) enum Letter {
     /// For all gauges: the broker has kept the session through an absence, but nothing that came at QoS 0.
     Absence,
     Uplink(Uplink),
+    /// For this gauge: messages that waited for it are missing here.
+    Lost(String),
 }
 
 /// One device's message. It names its gauge, since the device may be given to another while the message waits.

@@ -2,8 +2,12 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{oneshot, watch};
 
 use super::letter::Letter;
@@ -25,6 +29,10 @@ pub struct Mailbox {
     gauge: String,
     filter: String,
     queue: watch::Sender<Queue>,
+    /// When it was made, or its gauge last stored a letter. It is held while letters are read, released or moved.
+    stored_at: Arc<Mutex<Instant>>,
+    /// It has a second holder while the gauge is running.
+    presence: Arc<Arc<()>>,
 }
 
 #[derive(Default)]
@@ -56,7 +64,58 @@ struct Reader {
 
 impl Mailbox {
     pub(super) fn new(gauge: String, filter: String) -> Self {
-        Self { gauge, filter, queue: watch::Sender::default() }
+        Self {
+            gauge,
+            filter,
+            queue: watch::Sender::default(),
+            stored_at: Arc::new(Mutex::new(Instant::now())),
+            presence: Arc::default(),
+        }
+    }
+
+    pub(super) fn gauge(&self) -> &str {
+        &self.gauge
+    }
+
+    /// Whether letters wait for a gauge that is not running, and has stored none for so long.
+    pub(super) fn is_absent(&self, patience: Duration) -> bool {
+        let is_stale = || self.stored_at.try_lock().is_some_and(|at| at.elapsed() >= patience);
+        Arc::strong_count(&*self.presence) == 1 && !self.look(VecDeque::is_empty) && is_stale()
+    }
+
+    /// Keeps the gauge from its letters.
+    pub(super) fn lock(&self) -> MutexGuard<'_, Instant> {
+        self.stored_at.lock()
+    }
+
+    pub(super) fn look<T>(&self, look: impl FnOnce(&VecDeque<Slot>) -> T) -> T {
+        look(&self.queue.borrow().slots)
+    }
+
+    /// Releases these slots, under [the lock](Self::lock), and puts others in their place.
+    pub(super) fn replace(&self, old: Range<usize>, new: Vec<Slot>) {
+        let mut done = Vec::new();
+        self.queue.send_modify(|Queue { slots, .. }| {
+            done.extend(slots.drain(old.clone()));
+            (old.start..).zip(new).for_each(|(at, slot)| slots.insert(at, slot));
+        });
+        done.into_iter().for_each(Slot::release);
+    }
+
+    /// The next letters, with their places.
+    pub(super) fn read(&self) -> io::Result<Vec<(Place, Option<Letter>)>> {
+        let _alone = self.lock();
+        let front = self.look(|slots| Vec::from_iter(slots.iter().take(LETTERS_MAX).cloned()));
+        front.into_iter().map(|slot| Ok((slot.place, slot.read()?))).collect()
+    }
+
+    /// Lets go of the letters up to this place.
+    pub(super) fn release(&self, stored: Place) {
+        let mut stored_at = self.lock();
+        if let count @ 1.. = self.look(|slots| slots.partition_point(|it| it.place <= stored)) {
+            self.replace(0..count, Vec::new());
+            *stored_at = Instant::now();
+        }
     }
 
     pub(super) fn push(&self, slot: Slot) {
@@ -73,17 +132,15 @@ impl Mailbox {
         saved: Saved,
         outlet: Outlet,
     ) -> io::Result<()> {
+        let (_running, this) = (Arc::clone(&*self.presence), Arc::new(self.clone()));
         let Some(era) = outlet.unless_stopped(self.wait_for(|queue| queue.era)).await else { return Ok(()) };
         let (mut reader, mut deliveries) = Reader::new(era, &self, declaration, &saved);
         while commit(deliveries, &outlet).await {
-            self.release(reader.cursor.stored).await;
-            let front = |queue: &Queue| {
-                Some(Vec::from_iter(queue.slots.iter().take(LETTERS_MAX).cloned()))
-                    .filter(|it| !it.is_empty())
-            };
-            let Some(slots) = outlet.unless_stopped(self.wait_for(front)).await else { break };
-            let read = |slot: Slot| Ok((slot.place, slot.read()?));
-            let letters: io::Result<Vec<_>> = blocking(move || slots.into_iter().map(read).collect()).await;
+            let (mailbox, stored) = (this.clone(), reader.cursor.stored);
+            blocking(move || mailbox.release(stored)).await;
+            let filled = self.wait_for(|queue| queue.slots.front().map(drop));
+            let (Some(()), mailbox) = (outlet.unless_stopped(filled).await, this.clone()) else { break };
+            let letters = blocking(move || mailbox.read()).await;
             deliveries =
                 letters?.into_iter().flat_map(|(place, letter)| reader.read(place, letter)).collect();
         }
@@ -97,16 +154,6 @@ impl Mailbox {
                 return found;
             }
             queue.changed().await.expect("this mailbox is a sender");
-        }
-    }
-
-    async fn release(&self, stored: Place) {
-        let mut done = Vec::new();
-        self.queue.send_modify(|Queue { slots, .. }| {
-            done.extend(slots.drain(..slots.partition_point(|it| it.place <= stored)))
-        });
-        if !done.is_empty() {
-            blocking(|| done.into_iter().for_each(Slot::release)).await;
         }
     }
 }
@@ -164,7 +211,10 @@ impl Reader {
             Some(Letter::Absence) if !self.cursor.is_at_most_once => return Vec::new(),
             Some(Letter::Absence) => return self.miss(Notice::Missed(KEEPS_NO_QOS_0)),
             Some(Letter::Missed) => return self.miss(None),
-            None => return self.miss(Notice::Misleading("messages were damaged while they waited on disk")),
+            Some(Letter::Lost(_)) | None => {
+                return self
+                    .miss(Notice::Misleading("messages were damaged or dropped while they waited on disk"));
+            }
         };
         // One for a name that is gone counts only if this spool has read its device. The decoding sets others aside.
         if uplink.filter != self.cursor.filter && uplink.gauge == self.gauge {

@@ -4,16 +4,19 @@
 //! therefore go to a [folder of the subscription's own](store) first, and are acknowledged once they are durable there.
 //! Each gauge then takes its own through [a mailbox](mailbox), at its own pace. See `journal/decisions/fleets.md`.
 
+mod absent;
 mod letter;
 mod mailbox;
 mod sorter;
 mod store;
+#[cfg(test)]
+mod tests;
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewatch_mqtt::Broker;
@@ -25,6 +28,7 @@ use self::sorter::Sorter;
 use self::store::{STRAYS, Store};
 use crate::delivery::{Delivery, Saved};
 use crate::source::Outlet;
+use crate::spool::{Neighbours, is_full};
 use crate::{Error, Notice, Subscription, blocking, mqtt};
 
 /// The most messages that share a file.
@@ -47,12 +51,49 @@ pub struct Fleet {
 struct Desk {
     sorter: Sorter,
     store: Option<Store>,
+    neighbours: Arc<Neighbours>,
+    confined_at: Instant,
+}
+
+impl Desk {
+    /// Makes the first of these durable, and gives their count. On a full disk, logged rows and strays give way to them.
+    fn sort(&mut self, deliveries: &[Delivery]) -> io::Result<usize> {
+        let (store, mut count) = (self.store.as_mut().expect("it is open"), deliveries.len());
+        loop {
+            let messages = Vec::from_iter(deliveries[..count].iter().filter_map(Delivery::message));
+            match self.neighbours.with_room(|| self.sorter.sort(store, &messages)) {
+                Err(error) if is_full(&error) && count > 1 => count /= 2,
+                Err(error) if is_full(&error) && store.drop_strays() => count = deliveries.len(),
+                sorted => return sorted.map(|()| count),
+            }
+        }
+    }
+
+    /// Looks after the letters of absent gauges, if that is due, and gives what there is to say.
+    fn tend(&mut self, folder: &Path) -> Vec<String> {
+        let mut losers = Vec::new();
+        if let Some(store) = self.store.as_mut().filter(|_| self.confined_at.elapsed() >= RETRY_PERIOD) {
+            losers = self.sorter.confine_absent(store, absent::PATIENCE);
+            self.confined_at = Instant::now();
+        }
+        let (kept, path) =
+            (if self.sorter.is_unkept { "cannot be kept" } else { "are kept" }, folder.join(STRAYS));
+        let strays =
+            self.sorter.untold.drain(..).map(|what| format!("{what}: they {kept} in {}", path.display()));
+        let cure = "mend that gauge, or take it out of the config";
+        let loss = |gauge| {
+            format!("{gauge:?} is not running, and loses its oldest messages for want of room: {cure}")
+        };
+        strays.chain(losers.into_iter().map(loss)).collect()
+    }
 }
 
 impl Fleet {
     /// `topic` has `{device}` as one of its parts.
     pub(crate) fn new(broker: Broker, topic: String, folder: PathBuf) -> Result<Self, String> {
-        let desk = Arc::new(Mutex::new(Desk { sorter: Sorter::new(topic)?, store: None }));
+        let (sorter, neighbours) = (Sorter::new(topic)?, Arc::default());
+        let desk =
+            Arc::new(Mutex::new(Desk { sorter, store: None, neighbours, confined_at: Instant::now() }));
         Ok(Self { broker, folder, scratch: None, desk })
     }
 
@@ -70,9 +111,10 @@ impl Fleet {
     pub async fn run(&self, stop: impl Future<Output = ()>, tell: impl Fn(Notice)) -> Result<(), Error> {
         let (desk, folder) = (self.desk.clone(), self.folder.clone());
         let open = move || {
-            let Desk { sorter, store } = &mut *desk.lock();
+            let Desk { sorter, store, neighbours, .. } = &mut *desk.lock();
             if store.is_none() {
-                let opened = Store::open(&folder)?;
+                *neighbours = Neighbours::at(&folder);
+                let opened = neighbours.with_room(|| Store::open(&folder))?;
                 sorter.recall(&opened)?;
                 *store = Some(opened);
             }
@@ -102,7 +144,9 @@ impl Fleet {
         while !held.is_empty() || deliveries.recv_many(&mut held, MESSAGES_MAX).await > 0 {
             // A gap must be durable before the session forgets that it is due.
             let count = held.iter().skip(1).take_while(|it| !changes_session(it)).count() + 1;
-            for delivery in self.keep(held.drain(..count).collect(), tell).await {
+            let kept;
+            (kept, held) = self.keep(held, count, tell).await;
+            for delivery in held.drain(..kept) {
                 match delivery {
                     Delivery::Message(message) => (message.stored)(),
                     Delivery::Notice(notice) => tell(notice),
@@ -114,24 +158,26 @@ impl Fleet {
         Ok(())
     }
 
-    /// Gives them back once they are durable. Until then the broker keeps them.
-    async fn keep(&self, mut deliveries: Vec<Delivery>, tell: &impl Fn(Notice)) -> Vec<Delivery> {
+    /// Gives them back once some of the first `count` are durable, and tells how many. Until then the broker keeps them.
+    async fn keep(
+        &self,
+        mut deliveries: Vec<Delivery>,
+        count: usize,
+        tell: &impl Fn(Notice),
+    ) -> (usize, Vec<Delivery>) {
         let mut has_complained = false;
         loop {
-            let desk = self.desk.clone();
+            let (desk, folder) = (self.desk.clone(), self.folder.clone());
             let sort = move || {
-                let Desk { sorter, store } = &mut *desk.lock();
-                let messages = Vec::from_iter(deliveries.iter().filter_map(Delivery::message));
-                let sorted = sorter.sort(store.as_mut().expect("it is open"), &messages);
-                (sorted, std::mem::take(&mut sorter.untold), sorter.is_unkept, deliveries)
+                let mut desk = desk.lock();
+                (desk.sort(&deliveries[..count]), desk.tend(&folder), deliveries)
             };
-            let (sorted, strays, is_unkept, back) = blocking(sort).await;
-            let (kept, path) =
-                (if is_unkept { "cannot be kept" } else { "are kept" }, self.folder.join(STRAYS));
-            for what in strays {
-                tell(Notice::Fleet(format!("{what}: they {kept} in {}", path.display())));
-            }
-            let Err(error) = sorted else { return back };
+            let (sorted, news, back) = blocking(sort).await;
+            news.into_iter().map(Notice::Fleet).for_each(tell);
+            let error = match sorted {
+                Ok(kept) => return (kept, back),
+                Err(error) => error,
+            };
             if !std::mem::replace(&mut has_complained, true) {
                 let path = self.folder.display();
                 tell(Notice::Fleet(format!(

@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::Duration;
 
 use tidewatch_mqtt::{is_filter, matches, unshared};
 
+use super::absent::confine;
 use super::letter::{Letter, Uplink};
 use super::mailbox::Mailbox;
 use super::store::{Slot, Store};
 use crate::delivery::{Message, Undecoded};
+use crate::spool::is_full;
 
 /// The part of a topic that names the device.
 const DEVICE: &str = "{device}";
@@ -28,6 +31,8 @@ pub(super) struct Sorter {
     pub(super) untold: Vec<String>,
     /// Whether the last of their messages could not be kept.
     pub(super) is_unkept: bool,
+    /// The gauges of which it has been said that they lose messages.
+    losers: BTreeSet<String>,
 }
 
 impl Sorter {
@@ -35,8 +40,8 @@ impl Sorter {
         let is_sound = topic.matches(DEVICE).count() == 1 && is_filter(&topic.replace(DEVICE, "+"));
         let part = unshared(&topic).split('/').position(|part| part == DEVICE).filter(|_| is_sound);
         let part = part.ok_or("the `topic` of all devices must have {device} as one of its parts, as in v3/+/devices/{device}/up")?;
-        let (gauges, mailboxes, strays) = Default::default();
-        Ok(Self { topic, part, gauges, mailboxes, strays, untold: Vec::new(), is_unkept: false })
+        let (gauges, mailboxes, strays, losers) = Default::default();
+        Ok(Self { topic, part, gauges, mailboxes, strays, untold: Vec::new(), is_unkept: false, losers })
     }
 
     pub(super) fn filter(&self, device: &str) -> String {
@@ -69,12 +74,26 @@ impl Sorter {
                     None => spare.push(slot),
                 }
             }
-            _ => addressed.push((letter.and_then(addressee), slot)),
+            // A gauge that is gone may have been renamed, so its loss concerns all.
+            _ => addressed
+                .push((letter.and_then(addressee).filter(|it| self.mailboxes.contains_key(it)), slot)),
         })?;
         if !strays.is_empty() {
-            store.keep_strays(&strays)?;
-            spare.into_iter().for_each(Slot::release);
+            match store.keep_strays(&strays) {
+                // They may be what has filled the disk.
+                Err(error) if is_full(&error) => self.is_unkept = true,
+                kept => kept?,
+            }
         }
+        // A letter that was being moved may be in two files. The later one holds.
+        addressed.reverse();
+        addressed.sort_by_key(|(_, slot)| slot.place);
+        addressed.dedup_by(|twin, kept| {
+            let is_twin = twin.1.place == kept.1.place && twin.0 == kept.0;
+            spare.extend(is_twin.then(|| twin.1.clone()));
+            is_twin
+        });
+        spare.into_iter().for_each(Slot::release);
         self.hand_out(addressed);
         self.mailboxes.values().for_each(|mailbox| mailbox.open(store.era()));
         Ok(())
@@ -108,6 +127,13 @@ impl Sorter {
         // A failure of this holds up no gauge.
         self.is_unkept = !strays.is_empty() && store.keep_strays(&strays).is_err();
         Ok(())
+    }
+
+    /// Keeps the gauges that have been absent for so long within their share. It gives those that lose their first messages to that.
+    pub(super) fn confine_absent(&mut self, store: &mut Store, patience: Duration) -> Vec<String> {
+        let absent = Vec::from_iter(self.mailboxes.values().filter(|it| it.is_absent(patience)));
+        let losers = confine(store, &absent).into_iter().map(|it| it.gauge().to_owned());
+        losers.filter(|it| self.losers.insert(it.clone())).collect()
     }
 
     /// The gauge of a topic, and the filter of its device.
@@ -146,5 +172,8 @@ fn shown(topic: &[u8]) -> String {
 }
 
 fn addressee(letter: Letter) -> Option<String> {
-    if let Letter::Uplink(uplink) = letter { Some(uplink.gauge) } else { None }
+    match letter {
+        Letter::Uplink(Uplink { gauge, .. }) | Letter::Lost(gauge) => Some(gauge),
+        Letter::Missed | Letter::Absence => None,
+    }
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use tidewatch_disk::{Disk, DiskFile};
 
+use super::neighbours::Neighbours;
 use super::page::{FILES, Link, PAGE_BYTES, extend, offset, read_copy};
 use super::{is_full, parity};
 use crate::digest;
@@ -37,6 +38,11 @@ pub(super) struct Mirror {
     pub(super) reserve_pages: u32,
     /// How many pages of logged rows without times are kept, if more than usual.
     pub(super) spare_pages_max: Option<usize>,
+    pub(super) neighbours: Arc<Neighbours>,
+    /// While the files are to shrink, the slot below which all pages belong.
+    pub(super) ceiling: Option<u32>,
+    /// Why a commit for a neighbour's sake has failed. Its own gauge learns of that at the next.
+    pub(super) failure: Option<String>,
 }
 
 /// What a process may do with the files.
@@ -83,6 +89,9 @@ impl Mirror {
             live: BTreeMap::new(),
             reserve_pages: 0,
             spare_pages_max: None,
+            neighbours: Arc::default(),
+            ceiling: None,
+            failure: None,
         };
         let mut sizes = [0; 2];
         if is_own {
@@ -156,7 +165,25 @@ impl Mirror {
 
     /// Whether the page lies so far behind the others that it keeps the files from shrinking.
     pub(super) fn is_outlying(&self, link: Link) -> bool {
-        link.slot > 2 * (HEADS + self.live.len() as u32) + 4 * STEP_PAGES
+        link.slot >= self.ceiling.unwrap_or(2 * self.used() + 4 * STEP_PAGES + 1)
+    }
+
+    /// How many pages the files need.
+    pub(super) fn used(&self) -> u32 {
+        HEADS + self.live.len() as u32
+    }
+
+    /// Cuts off the free pages at the end, but for `slack` and the reserve, and gives their count.
+    pub(super) fn shrink(&self, slack: u32) -> io::Result<u32> {
+        let (files, last) = (self.files()?, self.live.values().max());
+        let end = last.map_or(0, |last| last + 1).max(self.used() + slack + self.reserve_pages);
+        let cut = length(&files)?.saturating_sub(end);
+        files.iter().filter(|_| cut > 0).try_for_each(|file| file.resize(offset(end))).map(|()| cut)
+    }
+
+    /// This spool's share of the free room, if the disk tells that.
+    pub(super) fn free_bytes(&self) -> Option<u64> {
+        self.disk.free_bytes().map(|free| self.neighbours.share(free))
     }
 
     /// The pages that the root leads to.
@@ -198,15 +225,16 @@ impl Mirror {
         }
     }
 
-    /// How many pages the files could have if they took all free room.
+    /// How many pages the files could have if they took all of their share of the free room.
     pub(super) fn pages_possible(&self) -> io::Result<u64> {
-        let more = self.disk.free_bytes().unwrap_or(u64::MAX) / offset(FILES.len() as u32);
+        let more = self.free_bytes().unwrap_or(u64::MAX) / offset(FILES.len() as u32);
         Ok(u64::from(length(&self.files()?)?) + more)
     }
 
     /// Makes `root` durable, with these pages or else with those of the last commit, if `slack` pages then stay free.
     /// If the disk is full, nothing has changed. After any other error, the mirror must be opened anew.
     pub(super) fn commit(&mut self, root: &[u8], pages: Option<Pages>, slack: u32) -> io::Result<()> {
+        self.failure.iter().try_for_each(|why| Err(io::Error::other(why.clone())))?;
         let files = self.files()?;
         let live = pages.as_ref().map_or(&self.live, |pages| &pages.live);
         let (used, new) = (HEADS + live.len() as u32, pages.as_ref().map_or(&[][..], |pages| &pages.new));
@@ -235,15 +263,15 @@ impl Mirror {
 
     /// Takes the room for `slack` pages and the reserve.
     pub(super) fn take_room(&self, slack: u32) -> io::Result<()> {
-        self.top_up(&self.files()?, HEADS + self.live.len() as u32 + slack)
+        self.top_up(&self.files()?, self.used() + slack)
     }
 
-    /// The reserve takes no more than an eighth of the free room in each file.
+    /// The reserve takes no more than an eighth of its share of the free room in each file.
     fn top_up(&self, files: &[Arc<dyn DiskFile>; 2], needed: u32) -> io::Result<()> {
         if length(files)? >= needed + self.reserve_pages {
             return Ok(());
         }
-        let share = self.disk.free_bytes().unwrap_or(u64::MAX) / 8 / PAGE_BYTES as u64;
+        let share = self.free_bytes().unwrap_or(u64::MAX) / 8 / PAGE_BYTES as u64;
         grow(files, needed + u64::from(self.reserve_pages + STEP_PAGES).min(share) as u32)
     }
 
@@ -288,7 +316,9 @@ impl Draft<'_> {
     pub(super) fn put(&mut self, bytes: &[u8]) -> Link {
         let page = padded(bytes);
         let checksum = digest(&[&page]);
-        let known = self.pages.live.get(&checksum).or(self.mirror.live.get(&checksum)).copied();
+        let old =
+            self.mirror.live.get(&checksum).filter(|&&slot| self.mirror.ceiling.is_none_or(|it| slot < it));
+        let known = self.pages.live.get(&checksum).or(old).copied();
         let slot = known.unwrap_or_else(|| self.write(page));
         self.keep(Link { slot, checksum })
     }

@@ -190,7 +190,7 @@ impl State {
         let root = encode(&Root::Inline(&self.hot));
         let is_crowded = root.len() + if slack > 0 { HEAD_SLACK_BYTES } else { 0 } > ROOT_BYTES;
         let was_paged = borsh::object_length(&Root::Inline(&last.hot))? > ROOT_BYTES;
-        if is_crowded || was_paged || self.cold != last.cold {
+        if is_crowded || was_paged || self.cold != last.cold || mirror.ceiling.is_some() {
             return self.save_with_pages(mirror, slack, is_crowded);
         }
         if self.has_excess_pages(mirror) || self.cold.leaves.iter().any(|it| is_stray(it, &self.hot, mirror))
@@ -335,9 +335,9 @@ impl State {
     }
 }
 
-/// Whether it is a spare page that keeps the files from shrinking.
+/// Whether it keeps the files from shrinking, and is a spare page or they must.
 fn is_stray(leaf: &Leaf, hot: &Hot, mirror: &Mirror) -> bool {
-    mirror.is_outlying(leaf.link) && is_spare(leaf, hot)
+    mirror.is_outlying(leaf.link) && (is_spare(leaf, hot) || mirror.ceiling.is_some())
 }
 
 fn spare_pages_max(mirror: &Mirror) -> usize {

@@ -2,6 +2,7 @@ mod faults;
 mod later;
 mod memory;
 mod misdated;
+mod neighbours;
 mod quota;
 mod repeats;
 mod restores;

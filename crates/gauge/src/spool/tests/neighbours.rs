@@ -1,0 +1,80 @@
+//! Spools that share a disk.
+
+use std::time::Instant;
+
+use parking_lot::Mutex;
+
+use super::*;
+
+/// Each spool has a folder of its own, and finds what the others have left of the disk.
+struct Shared {
+    bytes: u64,
+    neighbours: Arc<Neighbours>,
+    spools: Vec<(MemoryDisk, Arc<Mutex<Spool>>)>,
+}
+
+impl Shared {
+    fn new(count: usize, bytes: u64) -> Self {
+        let neighbours = Arc::<Neighbours>::default();
+        let join = |disk: MemoryDisk| (disk.clone(), neighbours.clone().admit(open(&disk)));
+        Self { bytes, spools: (0..count).map(|_| join(MemoryDisk::new())).collect(), neighbours }
+    }
+
+    fn used(&self) -> u64 {
+        self.spools.iter().map(|(disk, _)| used_bytes(disk)).sum()
+    }
+
+    fn with<T>(&self, nth: usize, work: impl FnOnce(&mut Spool) -> T) -> T {
+        let (disk, spool) = &self.spools[nth];
+        disk.set_capacity(Some(self.bytes - (self.used() - used_bytes(disk))));
+        work(&mut spool.lock())
+    }
+}
+
+#[test]
+fn together_they_remember_no_more_than_one_would() {
+    let all = Shared::new(8, 8 << 20);
+    for first in (0..30_000).step_by(1_000) {
+        for nth in 0..8 {
+            all.with(nth, |spool| take(spool, first..first + 1_000, true).map(|()| drain(spool))).unwrap();
+        }
+    }
+    assert!(all.used() < all.bytes / 2, "{} bytes hold only logged rows", all.used());
+}
+
+#[test]
+fn a_saved_backlog_gives_its_room_to_a_neighbour_and_a_waiting_one_loses_no_row() {
+    for (waiting, is_dated) in [(0, true), (3_000, true), (3_000, false)] {
+        let all = Shared::new(2, 4 << 20);
+        let fits = |spool: &mut Spool, at: i32| take(spool, at..at + 100, is_dated).is_ok();
+        let end = all.with(0, |spool| (0..).step_by(100).find(|&at| !fits(spool, at)).unwrap());
+        all.with(0, |spool| {
+            while let count @ 1.. = spool.counts().waiting.saturating_sub(waiting).min(2048) {
+                spool.hand_out(count, false).unwrap().iter().for_each(|held| spool.settle(held));
+            }
+        });
+        // A gauge tries a full disk again, since a search that has failed is not repeated at once.
+        let began = Instant::now();
+        for at in (0..end / 2).step_by(100) {
+            while !all.with(1, |spool| fits(spool, at)) {
+                assert!(began.elapsed().as_secs() < 60, "the neighbour finds no room behind {at} rows");
+                std::thread::yield_now();
+            }
+        }
+        let disk = &all.spools[0].0;
+        disk.power_cut(0);
+        let rest = drain(&mut open(disk));
+        assert!(rest.len() >= waiting as usize && rest.iter().copied().eq(end - rest.len() as i32..end));
+    }
+}
+
+#[test]
+fn one_that_has_given_way_signs_no_row_twice_and_takes_new_ones() {
+    let all = Shared::new(1, 64 << 20);
+    all.with(0, |spool| take(spool, 0..20_000, true).map(|()| drain(spool))).unwrap();
+    let before = all.used();
+    while all.neighbours.make_room() {}
+    assert!(all.used() < before / 3, "{} of {before} bytes", all.used());
+    all.with(0, |spool| take(spool, 0..20_010, true)).unwrap();
+    assert!(all.with(0, drain).into_iter().eq(20_000..20_010));
+}
