@@ -31,8 +31,8 @@ pub struct Mailbox {
     queue: watch::Sender<Queue>,
     /// When it was made, or its gauge last stored a letter. It is held while letters are read, released or moved.
     stored_at: Arc<Mutex<Instant>>,
-    /// It has a second holder while the gauge is running.
-    presence: Arc<Arc<()>>,
+    /// It has a receiver while the gauge is running.
+    presence: watch::Sender<()>,
 }
 
 #[derive(Default)]
@@ -69,7 +69,7 @@ impl Mailbox {
             filter,
             queue: watch::Sender::default(),
             stored_at: Arc::new(Mutex::new(Instant::now())),
-            presence: Arc::default(),
+            presence: watch::Sender::default(),
         }
     }
 
@@ -80,7 +80,7 @@ impl Mailbox {
     /// Whether letters wait for a gauge that is not running, and has stored none for so long.
     pub(super) fn is_absent(&self, patience: Duration) -> bool {
         let is_stale = || self.stored_at.try_lock().is_some_and(|at| at.elapsed() >= patience);
-        Arc::strong_count(&*self.presence) == 1 && !self.look(VecDeque::is_empty) && is_stale()
+        self.presence.is_closed() && !self.look(VecDeque::is_empty) && is_stale()
     }
 
     /// Keeps the gauge from its letters.
@@ -132,7 +132,7 @@ impl Mailbox {
         saved: Saved,
         outlet: Outlet,
     ) -> io::Result<()> {
-        let (_running, this) = (Arc::clone(&*self.presence), Arc::new(self.clone()));
+        let (_running, this) = (self.presence.subscribe(), Arc::new(self.clone()));
         let Some(era) = outlet.unless_stopped(self.wait_for(|queue| queue.era)).await else { return Ok(()) };
         let (mut reader, mut deliveries) = Reader::new(era, &self, declaration, &saved);
         while commit(deliveries, &outlet).await {

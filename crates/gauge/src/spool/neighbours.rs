@@ -57,6 +57,10 @@ impl Neighbours {
         spool
     }
 
+    pub(super) fn are_several(self: &Arc<Self>) -> bool {
+        Arc::strong_count(self) > 1
+    }
+
     /// One holder's part of so much free room.
     pub(super) fn share(self: &Arc<Self>, bytes: u64) -> u64 {
         bytes / Arc::strong_count(self) as u64

@@ -7,6 +7,8 @@ use super::{SLACK_PAGES, Spool, dated, is_full};
 
 /// The most pages that are forgotten for a neighbour at a time, since the spool's own gauge waits meanwhile.
 const GIVEN_PAGES_MAX: usize = 256;
+/// So many pages beyond its share are forgotten whenever a spool writes a page of new rows.
+const SHED_PAGES: usize = 8;
 
 impl Spool {
     /// Frees the pages of logged rows, then those that remember them, and then its neighbours'. A commit cannot use what it frees itself.
@@ -52,13 +54,16 @@ impl Spool {
         if next == self.state { Ok(()) } else { self.commit(next, 0) }
     }
 
-    /// The memory of logged rows grows into a quarter of the spool's share of the room at most.
+    /// The memory of logged rows grows into a quarter of the spool's share of the room at most. A saved backlog may leave
+    /// more. On a shared disk, that goes as new pages come, so a disk that is full for a moment costs little of it.
     pub(super) fn limit_memory(&self, next: &mut State) -> io::Result<()> {
-        let pages = dated::remembered(next).count();
-        let has_grown = pages > dated::remembered(&self.committed).count();
-        if pages > self.remembered_pages_max || has_grown && pages as u64 > self.mirror.pages_possible()? / 4
-        {
-            let limit = self.remembered_pages_max.min(dated::remembered(&self.committed).count());
+        let [pages, before] = [&*next, &self.committed].map(|state| dated::remembered(state).count());
+        let will_page = self.mirror.neighbours.are_several() && next.is_crowded()?;
+        let share = if pages > before || will_page { self.mirror.pages_possible()? / 4 } else { u64::MAX };
+        if pages > self.remembered_pages_max || pages as u64 > share {
+            let limit =
+                if will_page { before.saturating_sub(SHED_PAGES).max(share as usize) } else { before };
+            let limit = limit.min(self.remembered_pages_max);
             while dated::remembered(next).count() > limit && dated::forget_earliest(next, &self.mirror) {}
         }
         Ok(())

@@ -204,6 +204,11 @@ impl State {
         mirror.commit(&root, None, slack).map(|()| self)
     }
 
+    /// Whether new rows have left too little of the head, and so go into a page.
+    pub(super) fn is_crowded(&self) -> io::Result<bool> {
+        Ok(borsh::object_length(&Root::Inline(&self.hot))? + HEAD_SLACK_BYTES > ROOT_BYTES)
+    }
+
     /// Writes the index too, and the newest rows if the head `is_crowded`.
     fn save_with_pages(mut self, mirror: &mut Mirror, slack: u32, is_crowded: bool) -> io::Result<Self> {
         if is_crowded || self.has_excess_pages(mirror) {

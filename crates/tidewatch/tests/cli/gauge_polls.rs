@@ -100,8 +100,8 @@ fn a_counter_loses_no_rain_to_a_kill_and_a_refused_register_costs_no_other() {
 /// A gateway that serves one connection at a time, and closes any other. It is busy at each unit's every other request,
 /// and has no answer from unit 0. Each other unit's registers hold its own number.
 fn narrow_gateway() -> u16 {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (port, line) = (listener.local_addr().unwrap().port(), Arc::new(Mutex::new([false; 8])));
+    let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
+    let (port, line) = (listener.local_addr().expect("it is bound").port(), Arc::new(Mutex::new([false; 8])));
     std::thread::spawn(move || {
         for (mut stream, line) in listener.incoming().flatten().zip(std::iter::repeat(line)) {
             std::thread::spawn(move || {

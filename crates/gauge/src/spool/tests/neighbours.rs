@@ -43,6 +43,21 @@ fn together_they_remember_no_more_than_one_would() {
 }
 
 #[test]
+fn a_saved_backlog_is_forgotten_as_new_rows_come() {
+    let all = Shared::new(8, 8 << 20);
+    let remembered = |seconds: Range<i32>| {
+        all.with(0, |spool| {
+            take(spool, seconds, true).map(|()| drain(spool)).and_then(|_| spool.flush()).unwrap();
+            dated::remembered(&spool.state).count()
+        })
+    };
+    let backlog = remembered(0..100_000);
+    (100_000..115_000).step_by(100).for_each(|first| _ = remembered(first..first + 100));
+    let later = remembered(0..0);
+    assert!(later < backlog / 2, "{later} of {backlog} pages");
+}
+
+#[test]
 fn a_saved_backlog_gives_its_room_to_a_neighbour_and_a_waiting_one_loses_no_row() {
     for (waiting, is_dated) in [(0, true), (3_000, true), (3_000, false)] {
         let all = Shared::new(2, 4 << 20);
