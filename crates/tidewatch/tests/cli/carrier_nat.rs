@@ -44,3 +44,25 @@ fn newcomers_behind_carrier_nat_join_after_a_change_that_was_given_up() {
     site.run("roster apply --spare 2", "");
     check_everywhere(&site, &[site.submit(0, "level=1")]);
 }
+
+/// All four vote, but `apply` wants a quorum to take the change over HTTP.
+#[test]
+#[should_panic(expected = "the gauge cannot be revoked")]
+fn known_issue_a_gauge_is_revoked_though_half_the_nodes_take_no_connections() {
+    let mut site = pilot();
+    for (node, http) in free_addresses(2).unwrap().into_iter().enumerate() {
+        site.nodes[node] = None;
+        let path = site.path(&format!("node-{node}/node.toml"));
+        Config { http, ..Config::load(&path).unwrap() }.save(&path).unwrap();
+        site.start_node(node as u16);
+    }
+    site.wait_for_status(2, |it| it.protocol.voters.len() == 4);
+    site.run("roster revoke gauge-7", "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    let output = site.output("roster apply --spare 0 --timeout 20s", "");
+    assert!(
+        output.status.success(),
+        "the gauge cannot be revoked: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+}
