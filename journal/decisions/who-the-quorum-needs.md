@@ -37,6 +37,8 @@ Our wrong guess was that a stuck quorum shows as a stall. Liars that echo and si
 | They take 2 s | the same | 8 s |
 | One dies, and the three were added upstream | no end in 100 s | 3 s, and a p99 of 1.25 s a minute later |
 
+One expected failure has come to pass: a flood between named sites left a restarted node behind in one seed, and leaves none in that or 23 others. We have not traced why, so it may only have become rare. Such a flood still stalls readings.
+
 ## Slow spells passed for it
 
 The first build asked only that a quorum be heard, and an existing test caught that. A spell in which all links are slow stalls the log too, and at its start some peer always seems held up. So the valley was throttled just as it thawed.

@@ -98,10 +98,9 @@ fn known_issue_a_flood_between_named_sites_does_not_stop_a_restarted_quorum() {
     assert!(late.is_empty(), "a promise of time is missed: {}", late[0]);
 }
 
-/// In this seed the flood outlasts the run, and one node has then not caught up.
+/// In this seed the flood outlasted the run, and one node had then not caught up.
 #[test]
-#[should_panic(expected = "a node is left behind")]
-fn known_issue_a_flood_between_named_sites_leaves_no_node_behind() {
+fn a_flood_between_named_sites_leaves_no_node_behind() {
     let report = flood_beside_power_cuts(Some(3));
     let is_behind =
         |what: &String| what.contains("does not serve its whole log") || what.contains("ends with");
