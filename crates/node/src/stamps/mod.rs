@@ -119,8 +119,7 @@ impl Stamps {
 
     /// Gives up the journal if the folder is in doubt, and stamps the start.
     pub(crate) fn begin_life(mut self, store: &mut Store, recovered: &mut Recovered) -> io::Result<Life> {
-        let (doubt, is_rebooted) =
-            (self.found.doubt(), self.found.is_rebooted() || self.has_new_runtime_folder());
+        let (doubt, is_rebooted) = (self.found.doubt(), self.found.is_rebooted());
         let last = self.found.stamp.clone();
         let misses_anchor = matches!(doubt, Some(Doubt::Adrift(_)));
         let adrift = match journal_memory(recovered) {
@@ -160,14 +159,6 @@ impl Stamps {
             );
         }
         Ok(Life { is_rebooted, host: self.host, pair: self.pair, stamp, outer })
-    }
-
-    /// A new container shares its host's boot, but has lost what its last start wrote to the runtime folder. It may have
-    /// been put back with all its volumes, like a machine.
-    fn has_new_runtime_folder(&self) -> bool {
-        let has_started = self.found.stamp.as_ref().is_some_and(|it| it.anchor.is_some());
-        let is_empty = |folder| !self.found.outer.iter().any(|it| it.path.starts_with(folder));
-        has_started && self.host.runtime.as_ref().is_some_and(is_empty)
     }
 
     /// Notes a new life in the journal, before any stamp names it. Its stamp is that of a folder with no past.

@@ -281,18 +281,6 @@ fn nobody_can_vouch_for_a_journal_that_has_been_damaged_since() {
 }
 
 #[test]
-fn a_new_container_counts_as_a_reboot_until_the_node_has_got_past_its_fence() {
-    let machine = Machine::used();
-    machine.empty(&[RUN]);
-    for _ in 0..2 {
-        let node = machine.start().unwrap();
-        assert!(node.life.is_rebooted && !node.is_lost);
-    }
-    machine.vote();
-    assert!(!machine.start().unwrap().life.is_rebooted);
-}
-
-#[test]
 fn a_reboot_counts_until_the_node_has_got_past_its_fence() {
     let mut machine = Machine::used();
     assert!(!machine.start().unwrap().life.is_rebooted);
