@@ -20,7 +20,7 @@ export function showVerdict(view) {
   document.title = (tone === "bad" || tone === "warn" ? "⚠ " : "") + joined([title, trouble, view.status.valley]);
 }
 
-/** Green takes current news, a rule, every rule clear, and no gauge over its level, silent, never heard or suspended. */
+/** Green takes current news, a rule, every rule clear, and no gauge over its level, silent, never heard, suspended or of unknown kinds. */
 function verdict({ river, gauges, isRiverOld, riverAt, isStale }) {
   const unknown = ["warn", "The river is unknown"];
   if (!river) return isRiverOld ? [...unknown, "This node cannot say. Try another node's page."] : ["", "Reading the river"];
@@ -28,10 +28,12 @@ function verdict({ river, gauges, isRiverOld, riverAt, isStale }) {
   const [over, silent] = [gauges.filter((it) => it.isOver), gauges.filter((it) => it.state === "silent")];
   const unheard = gauges.filter((it) => it.state === "unheard");
   const suspended = gauges.filter((it) => it.suspension);
+  const unstated = gauges.filter((it) => river.unstated?.includes(it.id)).map((it) => it.name);
   const silence = [
     silent.length > 0 && `${plural(silent.length, "gauge")} silent.`,
     unheard.length > 0 && `${plural(unheard.length, "gauge")} never heard.`,
     suspended.length > 0 && `${plural(suspended.length, "gauge")} suspended.`,
+    unstated.length > 0 && `No level from ${some(unstated)}. If none is due, say so with \`tidewatch roster set-gauge --kinds\`.`,
   ].filter(Boolean).join(" ");
   const [raised, doubted] = [standing(river.rules).filter(isRaised), river.rules.filter((it) => it.answer === "unknown")];
   if (raised.length || over.length) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tidewatch_client::api::{Gauge, Gauges, Reporting};
-use tidewatch_proof::{Kind, LogTime, SensorId};
+use tidewatch_proof::{Kind, LogTime, Roster, SensorId};
 use tidewatch_rules::{Answer, Rule, RuleState, Severity, Status, Take, Watch};
 
 use super::lookout::{Lookout, level_above};
@@ -23,6 +23,8 @@ pub(crate) struct Overview<'a> {
     version: Option<u32>,
     /// Each such gauge, with the officer, the end and the reason.
     suspended: Vec<(SensorId, SensorId, Option<u64>, &'a str)>,
+    /// The gauges that state no kinds and show no level. Each may be a rain gauge, or a station whose probe has never worked.
+    unstated: Vec<SensorId>,
     status: Status,
     fault: Option<&'a str>,
     is_reading_back: bool,
@@ -47,7 +49,7 @@ struct Shown<'a> {
 }
 
 pub(crate) fn of<'a>(
-    survey: &'a Gauges,
+    (survey, roster): (&'a Gauges, &Roster),
     when_logged: &Gauges,
     lookout: &'a Lookout,
     is_seeking: bool,
@@ -62,7 +64,13 @@ pub(crate) fn of<'a>(
     let last = BTreeMap::from_iter(minutes.book.suspensions(0).map(|it| (it.gauge, it)));
     let reason = |gauge| minutes.reasons.get(gauge).map_or("", |it| it);
     let suspended = last.into_values().filter(|it| now < it.until);
+    let is_unstated = |it: &&Gauge| {
+        matches!(it.state, Reporting::OnTime | Reporting::Late)
+            && !it.values.contains_key(&level)
+            && roster.sensor(it.sensor).is_some_and(|record| record.kinds.is_empty())
+    };
     Overview {
+        unstated: survey.gauges.iter().filter(is_unstated).map(|it| it.sensor).collect(),
         version: lookout.version(),
         suspended: suspended
             .map(|it| (it.gauge, it.officer, it.until.unix_ms(), reason(&it.gauge)))

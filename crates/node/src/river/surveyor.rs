@@ -223,7 +223,7 @@ impl Shift {
                 let when_logged = gauges::survey(newest, roster, logged_ms.unwrap_or(now_ms));
                 let is_seeking =
                     self.seeking_since.is_some() || !newest.gauges().iter().all(Gauge::is_settled);
-                json(&overview::of(&survey, &when_logged, &self.lookout, is_seeking))
+                json(&overview::of((&survey, roster), &when_logged, &self.lookout, is_seeking))
             }
             View::Shift { as_csv } => {
                 let shift = shift::Shift::of(&self.lookout.alerts, &self.lookout.minutes, now_ms);

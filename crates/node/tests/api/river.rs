@@ -117,6 +117,15 @@ fn a_gauge_whose_probe_has_never_worked_is_not_on_time() {
 }
 
 #[test]
+fn the_page_is_told_of_a_gauge_that_gives_no_level_unless_its_kinds_are_stated() {
+    let (rig, now) = (stating(["", "rain", ""]), now_s());
+    (0..)
+        .zip(["rain=0.2", "rain=0.2", "level=1"])
+        .for_each(|(gauge, value)| report(&rig, gauge, 1, now + 50, value));
+    until(|| decode::<Value>(rig.get("/page/river.json")).1["unstated"] == json!([0]));
+}
+
+#[test]
 fn rows_of_other_values_do_not_put_a_station_on_time_whose_probe_has_never_worked() {
     let (rig, now) = (stating(["", "", "rain"]), now_s());
     // The last is a rain gauge whose unused channel was switched off a day ago.

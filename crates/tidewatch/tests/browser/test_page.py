@@ -216,6 +216,7 @@ def test_only_a_river_that_is_known_to_be_low_is_green(flood: Page) -> None:
         ({"gauges": [["unheard", None, 2, None, 3], *others]}, "Not all clear", "warn"),
         ({"suspended": [[0, 1, 2e12, "lifted"]]}, "Not all clear", "warn"),
         ({"suspended": [[0, 1, 2e12, "lifted"]], "gauges": [["on_time", 1, 2, 4.2, 3], *others]}, "High water", "bad"),
+        ({"unstated": [0]}, "Not all clear", "warn"),
         ({"rules": []}, "No warning levels", ""),
         ({"rules": [rule | {"answer": "unknown"}]}, "Not all clear", "warn"),
         ({"is_reading_back": True}, "No alerts so far", ""),
