@@ -81,6 +81,19 @@ impl Dialer {
         Self(Arc::new(Parts { trusts_any: true, ..Parts::default() }))
     }
 
+    /// The same, with the first of the tokens in a server's file in place of its own.
+    pub fn with_first_of(&self, tokens: PathBuf) -> Result<Self, FileError> {
+        let Parts { roots, identity, trusts_any, .. } = &*self.0;
+        let token = Reloading::start(vec![tokens.clone()], move || Token::load_first(&tokens), drop)?;
+        Ok(Self(Arc::new(Parts {
+            resolver: Resolver::default(),
+            roots: roots.clone(),
+            identity: identity.clone(),
+            token: Some(token),
+            trusts_any: *trusts_any,
+        })))
+    }
+
     /// Makes it the one that this process uses. It is handed back if [`Self::installed`] has been settled already.
     pub fn install(self) -> Result<(), Self> {
         INSTALLED.set(self)

@@ -14,6 +14,12 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The last sound value that some files held. A thread of its own reads them, so a hung disk holds up no connection.
 pub struct Reloading<T>(watch::Receiver<Arc<T>>);
 
+impl<T> Clone for Reloading<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
 impl<T: Send + Sync + 'static> Reloading<T> {
     /// Loads the value now, and again whenever the files' contents change. `tell` hears how each reload went.
     pub fn start(

@@ -30,6 +30,11 @@ impl Token {
         Ok(token)
     }
 
+    pub(crate) fn load_first(path: &Path) -> Result<Self, FileError> {
+        let first = |tokens: Vec<Self>| tokens.into_iter().next().ok_or_else(|| "it holds no token".into());
+        read(path).and_then(first).map_err(|why| FileError::of("the file of tokens", why))
+    }
+
     /// Its form for the node that has this key.
     pub fn for_node(&self, key: &[u8; 32]) -> Self {
         let hash = Sha256::digest(format!("tidewatch/2/token {} {}", hex::encode(key), self.0));

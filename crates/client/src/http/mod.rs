@@ -64,7 +64,8 @@ pub struct Http {
     /// The nodes whose last request failed for a reason that a person must mend.
     troubles: Arc<Mutex<BTreeMap<NodeId, Trouble>>>,
     takes_old: bool,
-    is_anonymous: bool,
+    /// What makes its connections, if not the one that is installed.
+    dialer: Option<Dialer>,
     /// What keeps the roster up to date, if the nodes are to be those of the newest.
     tracker: Option<Arc<Tracker>>,
 }
@@ -144,7 +145,7 @@ impl Http {
             network: None,
             troubles,
             takes_old: false,
-            is_anonymous: false,
+            dialer: None,
             tracker: None,
         }
     }
@@ -173,7 +174,12 @@ impl Http {
 
     /// Makes its connections by [`Dialer::anonymous`].
     pub(crate) fn anonymous(self) -> Self {
-        Self { is_anonymous: true, pools: Arc::default(), ..self }
+        self.dialing_by(Dialer::anonymous())
+    }
+
+    /// Makes its connections by this dialer.
+    pub fn dialing_by(self, dialer: Dialer) -> Self {
+        Self { dialer: Some(dialer), pools: Arc::default(), ..self }
     }
 
     /// The node's status.
@@ -276,7 +282,7 @@ impl Http {
     }
 
     /// Some of a sensor's entries, at a path with its query.
-    pub(crate) async fn entries(&self, node: NodeId, path: &str) -> Result<api::SensorEntries, HttpError> {
+    pub async fn entries(&self, node: NodeId, path: &str) -> Result<api::SensorEntries, HttpError> {
         self.get_binary(node, path, PAGE_BYTES_MAX).await
     }
 
@@ -501,7 +507,7 @@ impl Http {
     }
 
     fn pool(&self, place: &Place, uri: &Uri) -> Arc<Pool> {
-        let dialer = || if self.is_anonymous { Dialer::anonymous() } else { Dialer::installed().clone() };
+        let dialer = || self.dialer.as_ref().unwrap_or_else(|| Dialer::installed()).clone();
         let new = || Arc::new(Pool::new(uri, place.likely_ip, dialer()));
         let mut pools = lock(&self.pools);
         let pool = pools.entry(place.clone()).or_insert_with(new);

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidewatch_client::api::{PAGE_ENTRIES_MAX, path};
-use tidewatch_client::{Http, Reader};
+use tidewatch_client::{Dialer, Http, Reader};
 use tidewatch_proof::merkle::Frontier;
 use tidewatch_proof::{Holding, NodeId, NodeRecord, Snapshot, Tip};
 use tidewatch_protocol::PIECE_ENTRIES;
@@ -28,18 +28,23 @@ impl Beginning {
     /// The first segment of at most `entries` that the roster's archives or nodes can supply, and that ends after `from`.
     ///
     /// With no such index, it is the first after the last entry that no node and no archive has. That is `None` unless all
-    /// of them but the archive with the key `own` have said so, since one that is silent may have the only copy.
+    /// of them but the archive with the key `own` have said so, since one that is silent may have the only copy. The
+    /// archives are reached by `dialer`.
     pub async fn find(
         nodes: &Reader,
+        dialer: &Dialer,
         own: Option<[u8; 32]>,
         from: Option<u64>,
         entries: u64,
-    ) -> Result<Option<Self>, &'static str> {
+    ) -> Result<Option<Self>, String> {
         let roster = &*nodes.roster();
         let others =
             roster.file().retention.iter().flat_map(|it| &it.archives).filter(|it| Some(it.key) != own);
-        let mut looks =
-            Look::at_all(others.map(|it| Arc::new(Remote::new(it.clone()))).collect(), roster).await;
+        let mut looks = Look::at_all(
+            others.map(|it| Arc::new(Remote::new(it.clone()).dialing_by(dialer.clone()))).collect(),
+            roster,
+        )
+        .await;
         let has_all_words = !looks.is_empty() && holdings(&looks).count() == looks.len();
         if from.is_none()
             && !(has_all_words && holdings(&looks).all(|it| it.start > 0 || !it.holes.is_empty()))
@@ -63,9 +68,15 @@ impl Beginning {
         {
             return Ok(Some(found));
         }
-        archived
-            .map(Some)
-            .ok_or("no archive of the roster gives a snapshot from there on that the nodes bear out")
+        archived.map(Some).ok_or_else(|| {
+            let trouble = |it: &Look| {
+                Some(format!("; archive {:?} {}", it.remote.record.name, it.holding.as_ref().err()?))
+            };
+            let troubles = String::from_iter(looks.iter().filter_map(trouble));
+            format!(
+                "no archive of the roster gives a snapshot from there on that the nodes bear out{troubles}"
+            )
+        })
     }
 
     /// The earliest first segment of at most `entries` that a folder's log can supply, and that ends after `from`.

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use borsh::BorshDeserialize;
-use tidewatch_client::Http;
 use tidewatch_client::api::archive as path;
+use tidewatch_client::{Dialer, Http};
 use tidewatch_proof::merkle::{self, Frontier};
 use tidewatch_proof::{
     ArchiveRecord, Dated, Entry, Hash, Holding, NodeId, Point, Prefix, Roster, Run, SensorId, SignedHolding,
@@ -41,6 +41,10 @@ pub(crate) struct Remote {
 impl Remote {
     pub(crate) fn new(record: ArchiveRecord) -> Self {
         Self { http: Http::at([record.http.clone()]), record, checked: Mutex::default() }
+    }
+
+    pub(super) fn dialing_by(self, dialer: Dialer) -> Self {
+        Self { http: self.http.dialing_by(dialer), ..self }
     }
 
     /// Its own word, given now.

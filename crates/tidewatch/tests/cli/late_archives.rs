@@ -5,7 +5,7 @@ use tidewatch_node::{Condition, free_addresses};
 
 use crate::changes::enact;
 use crate::drops::floor;
-use crate::harness::{Program, Site};
+use crate::harness::{Program, Site, eventually};
 use crate::retention::{Guided, status_of};
 
 fn start_of(site: &Site, name: &str) -> u64 {
@@ -181,4 +181,25 @@ fn a_new_archive_takes_the_end_of_a_lost_segment_that_the_nodes_still_hold() {
     assert_eq!(start_of(site, "west"), floor);
     let _copiers = go_by(site, ["east", "west"], 1);
     guided.wait_for_floors(0..4, floor);
+}
+
+#[test]
+fn a_new_archive_shows_the_others_the_token_that_it_takes_and_not_its_readers() {
+    let mut guided = half_dropped();
+    guided.site.shell("umask 077; openssl rand -hex 16 > nodes.token; openssl rand -hex 16 > reader.token");
+    (0..2).for_each(|archive| guided.restart(archive, |line| format!("{line} --tokens nodes.token")));
+    let (site, address) = (&mut guided.site, free_addresses(1).unwrap()[0]);
+    for node in 0..4 {
+        site.node(node).stop();
+        site.nodes[node] =
+            Some(site.spawn(&format!("node --config node-{node}/node.toml --token-file nodes.token")));
+    }
+    site.wait_until_serving();
+    let copy = "archive copy east --from 3000 --token-file reader.token";
+    let is_refused = || site.fail(&format!("{copy} --once"), "").matches("HTTP 401").count() == 2;
+    eventually(|| "both archives to refuse the reader".into(), || is_refused().then_some(()));
+
+    site.run(&format!("keygen archive --key east.key --name east --http http://{address}"), "");
+    let mut copier = site.spawn(&format!("{copy} --key east.key --http {address} --tokens nodes.token"));
+    copier.wait_for("it begins at index 2560");
 }

@@ -110,8 +110,9 @@ impl Args {
         }
         let (own, from) = (self.listen.secret()?.map(|it| it.public()), self.from.map(NonZeroU64::get));
         let nodes = self.connect.reader(roster.clone(), None)?;
-        let found =
-            Beginning::find(&nodes, own, from, self.segment_entries).await.map_err(anyhow::Error::msg)?;
+        let found = Beginning::find(&nodes, &self.listen.dialer(), own, from, self.segment_entries)
+            .await
+            .map_err(anyhow::Error::msg)?;
         let Some(Beginning { before, snapshot }) = found else {
             return Ok(Archive::open_or_create(&self.archive, roster, self.segment_entries).await?);
         };

@@ -41,6 +41,12 @@ impl Listen {
         Ok(self.key.as_deref().map(secret_file::read).transpose()?.map(ArchiveSecret::from_seed))
     }
 
+    /// What reaches other archives. They take the nodes' tokens, as this one does, and a reader's is none of their business.
+    pub(super) fn dialer(&self) -> Dialer {
+        let own = Dialer::installed();
+        self.tokens.clone().and_then(|it| own.with_first_of(it).ok()).unwrap_or_else(|| own.clone())
+    }
+
     /// Begins to answer, if that is wanted.
     pub(super) async fn start(&self, server: &Arc<Server>) -> anyhow::Result<()> {
         let Some((address, secret)) = self.http.zip(self.secret()?) else { return Ok(()) };
