@@ -405,7 +405,7 @@ async fn snapshot(State(server): State<Arc<Server>>, Path(size): Path<u64>) -> A
     Ok(segment::encoded(&(prefix, snapshot)))
 }
 
-/// Numbers only rise, so this is a binary search over the snapshots.
+/// Numbers only rise, so this is a binary search over the snapshots. It passes over damaged segments.
 async fn index(
     State(server): State<Arc<Server>>,
     Path((sensor, number)): Path<(SensorId, u64)>,
@@ -413,8 +413,11 @@ async fn index(
     let (archive, _turn) = (server.archive(), server.searches.acquire().await);
     let (step, size) = (archive.segment_entries(), lock(&server.known).size);
     let mut unsearched = archive.start() / step..size / step;
-    while !unsearched.is_empty() {
-        let middle = unsearched.start.midpoint(unsearched.end);
+    let sound_near_middle = |Range { start, end }: Range<u64>| {
+        let (middle, known) = (start.midpoint(end), lock(&server.known));
+        (middle..end).chain((start..middle).rev()).find(|it| !known.damaged.contains(&(it * step)))
+    };
+    while let Some(middle) = sound_near_middle(unsearched.clone()) {
         let (_, snapshot) = server.noting(middle * step, archive.snapshot(middle * step).await).await?;
         if snapshot.last_number(sensor) >= number {
             unsearched.end = middle;
@@ -422,13 +425,14 @@ async fn index(
             unsearched.start = middle + 1;
         }
     }
-    let start = unsearched.start * step;
+    let start = unsearched.end * step;
     server.spanning(start..start + step)?;
     let open = server.open(start).await?;
     let found =
         (start..).zip(&open.segment.entries).find(|(_, it)| it.sensor() == sensor && it.number() >= number);
+    // A gap may overlap a reading in the damaged segments before it.
     found
-        .filter(|(_, it)| it.first_number() <= number)
+        .filter(|(_, it)| it.first_number() <= number && (unsearched.is_empty() || it.gap().is_none()))
         .map(|(index, _)| Json(index))
         .ok_or_else(|| Refusal(StatusCode::NOT_FOUND, "it has no such entry".into()))
 }

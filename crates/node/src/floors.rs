@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use tidewatch_proof::merkle::{Frontier, prefix_frontier};
-use tidewatch_proof::{Snapshot, Tip};
-use tidewatch_store::Reader;
+use tidewatch_proof::{Point, Snapshot, Tip};
+use tidewatch_store::{Anchor, Reader};
 
 pub(crate) const PREFIX: &str = "floor-";
 
@@ -51,6 +51,12 @@ pub(crate) fn snapshot_at(folder: &Path, log: &Reader, size: u64) -> Option<Snap
         tip.extend(&log.range(tip.tree.size()..size).ok()?.entries);
     }
     tip.is_proved().then(|| tip.snapshot())
+}
+
+/// The states at the first mark above the floor, if that lies before an index.
+pub(crate) fn first_anchor(folder: &Path, log: &Reader, before: u64) -> Option<Anchor> {
+    let (index, _) = log.first_mark_after(Point::Round(0)).ok()?.filter(|(index, _)| *index < before)?;
+    Some((index, snapshot_at(folder, log, index + 1)?.sensors.into_iter().collect()))
 }
 
 fn at_floor(folder: &Path, log: &Reader) -> Option<Tip> {

@@ -4,7 +4,7 @@ use crate::Node;
 use crate::http::connection::Door;
 use crate::http::{all_routes, roster, router, routes_without_operators, server, socket};
 use crate::service::access::Access;
-use crate::service::{Api, ahead, chores, comparison};
+use crate::service::{Api, ahead, chores, comparison, statements};
 use crate::{coap, retention};
 use axum::http::HeaderMap;
 use std::io;
@@ -86,6 +86,7 @@ fn spawn_chores(runtime: &tokio::runtime::Runtime, api: &Arc<Api>) {
     runtime.spawn(chores::feel_pressure(api.clone()));
     runtime.spawn(chores::scrub(api.clone()));
     runtime.spawn(ahead::keep(api.clone()));
+    runtime.spawn(statements::keep(api.clone()));
     runtime.spawn(roster::fetch_strays(api.clone()));
     runtime.spawn(roster::check_peers_certificates(api.clone()));
     api.access.iter().for_each(|access| drop(runtime.spawn(access.clone().warn_of_troubles())));

@@ -39,14 +39,35 @@ impl Archives {
         limit: usize,
         attempt: u64,
     ) -> Result<Run, Failure> {
-        let (mut remotes, indices) = (self.remotes(), &indices);
-        let first = attempt.checked_rem(remotes.len() as u64).unwrap_or(0);
-        remotes.sort_by_key(|remote| remote.record.name.clone());
-        remotes.rotate_left(first as usize);
+        let indices = &indices;
         let ask = |remote: Arc<Remote>| async move {
             remote.run(sensor, indices, limit, self.log.first_mark()).await
         };
-        self.ask_in_turn(remotes, ask).await
+        self.ask_in_turn(self.remotes_for(attempt), ask).await
+    }
+
+    /// An archive's word on which of these indices has a sensor's number.
+    pub(crate) async fn index_of(
+        &self,
+        sensor: SensorId,
+        number: u64,
+        indices: Range<u64>,
+        attempt: u64,
+    ) -> Result<u64, Failure> {
+        let indices = &indices;
+        let ask = |remote: Arc<Remote>| async move {
+            let index = remote.index(sensor, number).await.filter(|index| indices.contains(index));
+            index.ok_or_else(|| format!("does not give the entry with number {number}"))
+        };
+        self.ask_in_turn(self.remotes_for(attempt), ask).await
+    }
+
+    fn remotes_for(&self, attempt: u64) -> Vec<Arc<Remote>> {
+        let mut remotes = self.remotes();
+        let first = attempt.checked_rem(remotes.len() as u64).unwrap_or(0);
+        remotes.sort_by_key(|remote| remote.record.name.clone());
+        remotes.rotate_left(first as usize);
+        remotes
     }
 
     pub(super) async fn ask_in_turn<T, F>(

@@ -17,7 +17,9 @@ pub(crate) mod run;
 pub(crate) mod scanner;
 pub(crate) mod seals;
 pub(crate) mod standing;
+pub(crate) mod statements;
 pub(crate) mod status;
+pub(crate) mod trails;
 mod unsealed;
 pub(crate) mod updates;
 
@@ -76,6 +78,8 @@ pub(crate) struct Api {
     pub(crate) bridge: Arc<Bridge>,
     pub(crate) server: Arc<client::Counts>,
     pub(crate) scanner: Arc<scanner::Scanner>,
+    pub(crate) statements: statements::Statements,
+    pub(crate) trails: trails::Trails,
     pub(crate) intake: Intake,
     pub(crate) groups: group::Groups<SharedKeys>,
     pub(crate) refusals: Mutex<Refusals>,
@@ -115,6 +119,8 @@ impl Api {
             server: Arc::default(),
             release: node.release.clone(),
             scanner: Arc::default(),
+            statements: statements::Statements::default(),
+            trails: trails::Trails::default(),
             intake: Intake::default(),
             groups: group::Groups::new(),
             refusals: Mutex::default(),

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use tidewatch_proof::SensorId;
 use tidewatch_proof::merkle::{self, Frontier};
 use tidewatch_protocol::PIECE_ENTRIES;
 
@@ -18,6 +19,11 @@ impl Reader {
     /// The index of the first entry that the folder holds.
     pub fn floor(&self) -> u64 {
         self.shared.volumes.floor().piece * PIECE_ENTRIES
+    }
+
+    /// A sensor's last number below the floor, or 0.
+    pub fn number_at_floor(&self, sensor: SensorId) -> u64 {
+        self.shared.volumes.floor().number(sensor)
     }
 
     /// The highest floor at or below an index that the log could have now, if that is above its own. It reads the disk.

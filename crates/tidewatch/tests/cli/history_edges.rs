@@ -137,6 +137,39 @@ fn an_archive_cannot_keep_a_reading_out_of_the_apis_history() {
     assert_eq!(by_api(site, 4, "since_ms=0"), None);
 }
 
+#[test]
+fn a_long_stretch_in_one_segment_is_read_from_the_archives_about_twice() {
+    let (guided, log, ()) = Guided::with_history(|log| {
+        log.grow_to(16_500, 1..2);
+        log.seconds += 9 * 86_400;
+        log.grow_to(17_200, 2..7);
+    });
+    let (site, runtime, served) = (&guided.site, Runtime::new().unwrap(), Arc::new(AtomicUsize::new(0)));
+    let _archives = Vec::from_iter(["east", "west"].map(|name| {
+        let (listener, aside) =
+            (runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap(), free_addresses(1).unwrap()[0]);
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let part = site.run(&format!("keygen archive --key {name}.key --name {name} --http {url}"), "");
+        site.write(&format!("{name}.toml"), &part);
+        let (archive, served) = (Http::at([format!("http://{aside}")]), served.clone());
+        let router = Router::new().fallback(async move |uri: Uri| {
+            let answer = archive.get_at_most(NodeId(0), uri.path(), usize::MAX).await;
+            let answer = answer.or(Err(StatusCode::BAD_GATEWAY))?;
+            let own = |run: Run| run.entries.iter().filter(|it| it.entry.sensor() == SensorId(1)).count();
+            served.fetch_add(borsh::from_slice(&answer).map_or(0, own), SeqCst);
+            Ok::<_, StatusCode>(answer)
+        });
+        runtime.spawn(axum::serve(listener, router).into_future());
+        site.spawn(&format!("archive copy {name} --key {name}.key --http {aside} --segment-entries 16384"))
+    }));
+    enact(site, "set-retention --keep-days 7 east.toml west.toml");
+    guided.wait_for_floors(0..1, 16_000);
+    let all = log.entries.iter().filter(|entry| entry.sensor() == SensorId(1)).count();
+    served.store(0, SeqCst);
+    assert_eq!(by_api(site, 1, "since_ms=0"), Some([all, 0]));
+    assert!((all - 100..3 * all).contains(&served.load(SeqCst)), "{served:?} entries were served for {all}");
+}
+
 /// Gauge 1 dates one reading three days ahead, and is set right. It goes on reporting, so a search must skip some entries.
 fn with_a_reading_days_ahead() -> (Guided, u64) {
     let (guided, _, date) = Guided::with_history(|log| {

@@ -1,7 +1,6 @@
 //! One sensor's history: its entries, the past states that prove them, and its readings in a span.
 
 mod archived;
-mod book;
 pub(super) mod series;
 
 use std::ops::Range;
@@ -198,7 +197,11 @@ impl Api {
             Ok((log.floor() > 0 && (own.is_none() || is_below_floor), own))
         };
         let (archives_are_nearer, own) = self.paced(move |api| read(&api.log)).await??;
-        if archives_are_nearer && let Some((index, states)) = self.archives.states(point, side).await? {
+        // The node has all of an officer's entries, so a stretch of them may begin with the log.
+        if archives_are_nearer
+            && !self.is_officer(sensor)
+            && let Some((index, states)) = self.archives.states(point, side).await?
+        {
             let mark = self.read_old(move |log| log.receipt(index)).await?;
             return Ok(Some(StateProof {
                 sensor,
@@ -222,11 +225,14 @@ impl Api {
         if start >= floor {
             return Ok(self.paced(move |api| api.log.dated(sensor, start..end, limit)).await??);
         }
-        match self.archives.run(sensor, start..end.min(floor), limit, attempt).await? {
-            run if run.next > start => Ok(run),
-            // Their mark lies beyond the archive's whole segments.
-            _ => self.read_old(move |log| log.dated(sensor, start..end, limit)).await,
+        match self.is_officer(sensor) {
+            true => self.dropped_statements(sensor, start..end.min(floor), limit).await,
+            false => self.run_in_archives(sensor, start..end.min(floor), limit, attempt).await,
         }
+    }
+
+    fn is_officer(&self, sensor: SensorId) -> bool {
+        self.roster().sensor(sensor).is_some_and(|it| it.officer)
     }
 }
 

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::Api;
 use crate::failure::Failure;
+use crate::floors;
 
 /// An update is made on the HTTP thread if it is no more [work](answers::work) than this.
 const QUICK_WORK_MAX: u64 = 1 << 16;
@@ -41,7 +42,7 @@ impl Api {
         {
             return self.read_old(move |log| answers::along(log, &query, &leg)).await;
         }
-        match self.archived_opening(&query).await? {
+        match self.early_opening(&query).await? {
             None if query.from >= Some(self.log.floor()) => {
                 Ok(self.paced(move |api| answers::step(&api.log, &query, None)).await??)
             }
@@ -49,13 +50,16 @@ impl Api {
         }
     }
 
-    /// The states that an archive has for this follower's start, if the folder has none before that.
-    async fn archived_opening(self: &Arc<Self>, query: &UpdateQuery) -> Result<Option<Anchor>, Failure> {
+    /// The states for this follower's start, if the log has kept none before that: those after the floor, or an archive's.
+    async fn early_opening(self: &Arc<Self>, query: &UpdateQuery) -> Result<Option<Anchor>, Failure> {
         match (query.from, query.start, self.log.floor()) {
             (None, Some(start @ 1..), 1..)
                 if self.paced(move |api| api.log.anchor_before(start).is_none()).await? =>
             {
-                self.archives.states(Point::Index(start - 1), Side::Before).await
+                match self.paced(move |api| floors::first_anchor(&api.data, &api.log, start)).await? {
+                    None => self.archives.states(Point::Index(start - 1), Side::Before).await,
+                    own => Ok(own),
+                }
             }
             _ => Ok(None),
         }

@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
-use tidewatch_client::Reader;
+use tidewatch_client::{ReadError, Reader};
 use tidewatch_proof::{
     Book, Dated, Effect, Entry, LogTime, Receipt, SensorId, SensorSecret, Sheet, Statement, secret_file,
 };
@@ -53,9 +53,14 @@ impl Signer {
         );
         let secret = SensorSecret::from_seed(secret_file::read(&self.key)?);
         let reader = self.connect.reader(self.connect.roster()?, None)?.asking_those_that_answer().await;
-        let minutes = timeout(self.timeout, current(&reader)).await.ok().context(
-            "no quorum of nodes has shown the log's present end and time, so nothing was signed: see `tidewatch status`",
-        )?;
+        let mut failure = None;
+        let Ok(minutes) = timeout(self.timeout, current(&reader, &mut failure)).await else {
+            let why = failure
+                .map_or("no quorum of nodes has shown the log's present end and time".into(), |it| {
+                    format!("the officers' statements cannot be read ({it})")
+                });
+            bail!("{why}, so nothing was signed: see `tidewatch status`");
+        };
         let officer = find_officer(&minutes, &secret)?;
         let entries = sign(&minutes, officer, &secret, &draft(&minutes, &reader).await?)?;
         let receipts = self.save(&reader, &entries).await?;
@@ -97,14 +102,16 @@ impl Signer {
     }
 }
 
-/// Waits for a quorum, and for a new log to have a time.
-async fn current(reader: &Reader) -> Minutes {
+/// Waits for a quorum, and for a new log to have a time. It notes the `failure` of the last read, if a quorum was there.
+async fn current(reader: &Reader, failure: &mut Option<ReadError>) -> Minutes {
     loop {
         reader.ask_around().await;
         match reader.statements().await.map(|it| Minutes::of(reader, &it)) {
             Ok(minutes) if minutes.is_current && minutes.now != LogTime::NONE => return minutes,
-            _ => sleep(ASK_AGAIN_AFTER).await,
+            Err(error) if reader.newest().await.is_ok() => *failure = Some(error),
+            _ => *failure = None,
         }
+        sleep(ASK_AGAIN_AFTER).await;
     }
 }
 

@@ -1,12 +1,14 @@
-//! Statements that came through a restore, and that only the archives still hold.
+//! Statements that came through a restore, and that nodes have dropped from their logs.
 
 use tidewatch_archive::MadeUpLog;
-use tidewatch_proof::{Book, Change, Dated, LogTime, SensorId, SensorRecord, SensorSecret, Sheet, Statement};
+use tidewatch_proof::{
+    Book, Change, Dated, LogTime, SensorId, SensorRecord, SensorSecret, Sheet, Statement, secret_file,
+};
 
 use super::gates::{expect, expect_on_the_page, follow};
 use crate::gates::{ALERT, UNKNOWN};
-use crate::harness::eventually;
-use crate::retention::Guided;
+use crate::harness::{Site, eventually};
+use crate::retention::{Guided, status_of};
 
 const RULES: &str = "sender = 'a@b'
 [[rule]]\nname = 'r'\ngauges = { gauge-7 = 7, gauge-0 = 0 }\nkind = 'level'\nabove = 3\nsilent_after = '1h'";
@@ -28,9 +30,9 @@ fn say(log: &mut MadeUpLog, book: &mut Book, officer: SensorId, statement: &Stat
     log.log_signed(entries);
 }
 
-#[test]
-fn a_new_follower_and_the_page_find_rules_and_a_suspension_that_every_node_has_dropped() {
-    let (mut guided, ..) = Guided::with_history(|log| {
+/// Its officers have made rules and suspended gauge 7, in the first segment of a history that is old enough to drop.
+fn with_old_statements() -> Guided {
+    let (guided, ..) = Guided::with_history(|log| {
         let (mut change, mut book) = (Change::to(&log.valley.roster), Book::default());
         let record =
             |id: SensorId| (id, SensorRecord::of_officer(secret(id).public(), format!("officer-{id}")));
@@ -39,7 +41,7 @@ fn a_new_follower_and_the_page_find_rules_and_a_suspension_that_every_node_has_d
         log.enact(&change);
         say(log, &mut book, OFFICERS[0], &Statement::Rules { text: RULES.into(), reason: "why".into() });
         let now = LogTime::from_bits(log.seconds);
-        let proposal = book.proposals(&log.valley.roster, log.size(), now).next().unwrap().digest;
+        let proposal = book.proposals(&log.valley.roster, log.size(), now).next().expect("a proposal").digest;
         say(log, &mut book, OFFICERS[1], &Statement::Approval { proposal });
         let suspension =
             Statement::Suspension { gauge: SensorId(7), seconds: 30 * 86_400, reason: "why".into() };
@@ -48,6 +50,12 @@ fn a_new_follower_and_the_page_find_rules_and_a_suspension_that_every_node_has_d
         log.seconds += 9 * 86_400;
         log.grow_to(7_000, 1..7);
     });
+    guided
+}
+
+#[test]
+fn a_new_follower_and_the_page_find_rules_and_a_suspension_that_every_node_has_dropped() {
+    let mut guided = with_old_statements();
     guided.follow("Bounding the nodes' disks");
     guided.wait_for_floors(0..4, 1_000);
     let site = &guided.site;
@@ -82,4 +90,70 @@ fn a_new_follower_and_the_page_find_rules_and_a_suspension_that_every_node_has_d
         || format!("the alert in {:?}", river()),
         || river().filter(|it| it["rules"][0]["answer"] == "alert"),
     );
+}
+
+fn dropped() -> Guided {
+    let mut guided = with_old_statements();
+    guided.follow("Bounding the nodes' disks");
+    guided.wait_for_floors(0..4, 5_000);
+    secret_file::create(&guided.site.path("officer.key"), &secret(OFFICERS[0]).seed()).expect("room");
+    guided
+}
+
+fn wait_for_files(site: &Site, nodes: std::ops::Range<usize>) {
+    for path in nodes.flat_map(|node| OFFICERS.map(|id| format!("node-{node}/data/statements-{id}"))) {
+        eventually(|| path.clone(), || site.path(&path).exists().then_some(()));
+    }
+}
+
+/// Restarts all nodes, after this has been done to their folders.
+fn restart_after(site: &mut Site, deed: &str) {
+    (0..4).for_each(|node| site.node(node).stop());
+    site.shell(deed);
+    site.start_all();
+}
+
+fn expect_live_work(site: &Site) {
+    site.run("officer resume gauge-7 --reason back", "");
+    let _follower = follow(site, "new", "--logged-rules --from end");
+    expect(site, &["new"], UNKNOWN, "gauge-");
+    site.submit(7, "level=4");
+    expect(site, &["new"], ALERT, "gauge-7");
+    assert_eq!(site.run("officer log --since 30d", "").lines().count(), 4);
+}
+
+#[test]
+fn officers_sign_and_a_new_follower_alerts_while_every_archive_is_away() {
+    let mut guided = dropped();
+    wait_for_files(&guided.site, 0..4);
+    (0..2).for_each(|archive| guided.stop_archive(archive));
+    // Node 3 has only its peers to get them from.
+    restart_after(&mut guided.site, "rm node-3/data/statements-8; echo rot > node-3/data/statements-9");
+    let site = &guided.site;
+    assert_eq!(status_of(site, 0, "/v1/receipts/100"), 503);
+    expect_live_work(site);
+    let is_mended = || site.path("node-3/data/statements-9").metadata().unwrap().len() > 100;
+    eventually(|| "node 3 to mend its file".into(), || is_mended().then_some(()));
+    expect_on_the_page(site, 3, "alert");
+}
+
+/// No folder of an earlier release has the files.
+#[test]
+fn nodes_that_have_dropped_statements_unkept_fetch_them_past_lost_segments() {
+    let mut guided = dropped();
+    guided.site.shell("rm */segments/000000/00000000[1-7].seg");
+    (0..2).for_each(|archive| guided.restart(archive, str::to_owned));
+    restart_after(&mut guided.site, "rm -f node-*/data/statements-*");
+    expect_live_work(&guided.site);
+    wait_for_files(&guided.site, 0..4);
+}
+
+#[test]
+#[should_panic(expected = "statements cannot be read")]
+fn known_issue_officers_can_sign_though_a_statement_is_in_no_archive_and_on_no_node() {
+    let mut guided = dropped();
+    guided.site.shell("rm */segments/000000/000000000.seg");
+    (0..2).for_each(|archive| guided.restart(archive, str::to_owned));
+    restart_after(&mut guided.site, "rm -f node-*/data/statements-*");
+    guided.site.run("officer note hello --timeout 20s", "");
 }
