@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tidewatch_proof::{SensorId, SensorSecret};
+use tidewatch_proof::{Hash, NodeId, SensorId, SensorSecret};
 use tokio::time::{sleep, timeout};
 
 use crate::api::{SensorLast, Submitted, path};
-use crate::reader::{NONCE_PATIENCE, Needs};
+use crate::reader::{NONCE_PATIENCE, Needs, unproven};
 use crate::{HttpError, ReadError, Reader};
 
 /// A valley that lags less is no reason for an entry to wait for seconds.
@@ -34,27 +34,57 @@ impl Reader {
         }
     }
 
-    /// The number of [`Self::last`], or 0. A private log tells it to the sensor's own key too, unless it is past `up_to`.
+    /// The number of [`Self::last_number`], or 0. A private log tells it to the sensor's own key too, unless it is past `up_to`.
     pub async fn own_last(
         &self,
         sensor: SensorId,
         secret: &SensorSecret,
         up_to: u64,
     ) -> Result<u64, ReadError> {
-        let nonce = &rand::random::<[u8; 32]>();
-        let signed = &format!(
-            "{}?nonce={}&up_to={up_to}&signature={}",
-            path::SENSOR.replace("{sensor}", &sensor.0.to_string()),
-            hex::encode(nonce),
-            hex::encode(secret.sign_question(&self.roster().params().network, sensor, up_to))
-        );
-        let ask = |node| async move {
-            let last: SensorLast = match self.http.proved_sensor(node, sensor, nonce).await {
-                Err(HttpError::Status { status: 401, .. }) => self.http.get_proof(node, signed).await?,
-                last => last?,
-            };
-            Ok(self.check_fresh_last(node, sensor, nonce, last).await?.map_or(0, |it| it.entry.number()))
-        };
+        let nonce = &rand::random();
+        let ask = |node| async move { Ok(self.ask_own(node, sensor, secret, up_to, nonce).await?.0) };
         Ok(self.survey(Needs::Any(NONCE_PATIENCE), ask).await?.swap_remove(0))
+    }
+
+    /// A number of the sensor, `least` or more, up to which a correct node has left its entries to the archives. The log is
+    /// proved to have reached it.
+    pub async fn own_dropped(
+        &self,
+        sensor: SensorId,
+        secret: &SensorSecret,
+        least: u64,
+        up_to: u64,
+    ) -> Option<u64> {
+        let nonce = &rand::random();
+        let ask = |node| async move {
+            let (last, dropped) = self.ask_own(node, sensor, secret, up_to, nonce).await?;
+            Some(dropped.min(last)).filter(|&it| it >= least).ok_or_else(unproven)
+        };
+        self.survey(Needs::Correct, ask).await.ok()?.into_iter().min()
+    }
+
+    /// The proved last number, and the node's word on the last that it has dropped.
+    async fn ask_own(
+        &self,
+        node: NodeId,
+        sensor: SensorId,
+        secret: &SensorSecret,
+        up_to: u64,
+        nonce: &Hash,
+    ) -> Result<(u64, u64), HttpError> {
+        let answer: SensorLast = match self.http.proved_sensor(node, sensor, nonce).await {
+            Err(HttpError::Status { status: 401, .. }) => {
+                let signed = format!(
+                    "{}?nonce={}&up_to={up_to}&signature={}",
+                    path::SENSOR.replace("{sensor}", &sensor.0.to_string()),
+                    hex::encode(nonce),
+                    hex::encode(secret.sign_question(&self.roster().params().network, sensor, up_to))
+                );
+                self.http.get_proof(node, &signed).await?
+            }
+            answer => answer?,
+        };
+        let dropped = answer.dropped;
+        Ok((self.check_fresh_last(node, sensor, nonce, answer).await?.number, dropped))
     }
 }

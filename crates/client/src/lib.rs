@@ -31,7 +31,7 @@ pub use history::{Answered, Digest, Keep, Plan, Statements, plan_history, plan_s
 pub use http::{Http, HttpError};
 pub use packing::{Pacer, Packer, Signing};
 pub use policy::{Action, Full, Refused, Request, RequestId, Submitter, Trouble, UNSAVED_MAX};
-pub use reader::{ReadError, Reader};
+pub use reader::{Last, ReadError, Reader};
 pub use sensor::{Sensor, Sign};
 pub use tidewatch_net::{Credentials, Dialer, TlsFault};
 pub use verify::{SealCache, Verifier};

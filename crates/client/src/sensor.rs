@@ -31,7 +31,7 @@ pub struct Sensor {
 impl Sensor {
     /// Has the log prove the sensor's last number, and goes on from there.
     pub async fn resume(reader: &Reader, id: SensorId, secret: SensorSecret) -> Result<Self, ReadError> {
-        let last = reader.last_at_start(id).await?.map_or(0, |receipt| receipt.entry.number());
+        let last = reader.last_at_start(id).await?.number;
         let network = reader.roster().params().network;
         let sign: Sign = Arc::new(move |payload| secret.sign(&network, payload).expect("it is well formed"));
         Ok(Self::new(id, last, sign, reader.client()))

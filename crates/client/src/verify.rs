@@ -207,9 +207,15 @@ impl SensorLast {
     /// Whether this proves that the sensor had no number above its receipt's saved when `nonce` was drawn. The receipt itself is
     /// not checked, nor that the seals are of one log.
     pub fn is_last(&self, sensor: SensorId, nonce: &Hash, verifier: &dyn Verifier) -> bool {
+        let number = self.receipt.as_ref().map_or(0, |receipt| receipt.entry.number());
+        self.state.as_ref().is_some_and(|it| it.state.last == number)
+            && self.has_fresh_state(sensor, nonce, verifier)
+    }
+
+    /// Whether its state is the sensor's, in a log that holds all that was saved when `nonce` was drawn.
+    pub(crate) fn has_fresh_state(&self, sensor: SensorId, nonce: &Hash, verifier: &dyn Verifier) -> bool {
         let (Some(state), Some(fresh)) = (&self.state, &self.fresh) else { return false };
         state.sensor == sensor
-            && state.state.last == self.receipt.as_ref().map_or(0, |receipt| receipt.entry.number())
             && fresh.is_covered_by(&state.mark.seal.head)
             && state.verify_paths().is_ok()
             && verifier.is_fresh(fresh, nonce)

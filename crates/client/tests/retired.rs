@@ -32,7 +32,14 @@ fn taken(first: &Valley, client: &SealCache) -> [bool; 5] {
     assert_eq!(mark.verify(&client.roster()), Ok(()), "a receipt that was kept from that time stays valid");
     let (sensor, fresh) = (SensorId(0), FreshProof { steps: Vec::new(), mark: mark.clone() });
     let state = StateProof { sensor, state: SensorState::default(), path: Vec::new(), mark: mark.clone() };
-    let last = SensorLast { sensor, last: 0, receipt: None, state: Some(state), fresh: Some(fresh.clone()) };
+    let last = SensorLast {
+        sensor,
+        last: 0,
+        dropped: 0,
+        receipt: None,
+        state: Some(state),
+        fresh: Some(fresh.clone()),
+    };
     [
         client.receipt(mark).is_some(),
         page.verify(client).is_some(),
@@ -69,7 +76,7 @@ fn a_state_from_a_longer_log_that_was_lost_is_not_the_last_beside_a_proof_from_t
         let state =
             StateProof { sensor, state: SensorState::default(), path: Vec::new(), mark: last_of(round, 2) };
         let fresh = Some(FreshProof { steps: Vec::new(), mark: last_of(restored + 1, 1) });
-        SensorLast { sensor, last: 0, receipt: None, state: Some(state), fresh }
+        SensorLast { sensor, last: 0, dropped: 0, receipt: None, state: Some(state), fresh }
             .is_last(sensor, &NONCE, &client)
     });
     assert_eq!(is_last, [false, true]);

@@ -66,6 +66,11 @@ impl Chain {
         }
     }
 
+    /// The highest last number that a seal has shown.
+    pub(crate) fn sealed_number(&self) -> u64 {
+        self.sealed.number
+    }
+
     pub(crate) fn has_saved(&self, number: u64) -> bool {
         self.saved.contains(&number)
     }

@@ -84,6 +84,8 @@ pub(crate) enum Answer<'a> {
     NeedsFullForm,
     /// The node cannot take the entries now.
     Unavailable,
+    /// The node has left the last entry's number to archives that do not give it.
+    Archived,
     /// The node says that it never will.
     Rejected,
 }
@@ -226,6 +228,7 @@ pub(crate) fn parse(datagram: &[u8]) -> Option<Response<'_>> {
         (UNAUTHORIZED, _) if echo.is_some() => Answer::Challenge(progress(rest)),
         (PRECONDITION_FAILED, _) => Answer::NeedsFullForm,
         _ if CLIENT_ERRORS.contains(&code) => Answer::Rejected,
+        (_, b"archived") => Answer::Archived,
         _ => Answer::Unavailable,
     };
     Some(Response { id: u16::from_be_bytes([high, low]), token, echo, tag_key, sealed, answer })

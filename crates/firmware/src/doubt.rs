@@ -2,7 +2,7 @@
 //!
 //! A gap that goes on past a number may lie after that number's reading in the log, and no receipt can show that it does
 //! not. A correct node shows the reading if it is there. So the gauge goes round its list, and believes the gap only if
-//! more nodes show it in one lap than can lie.
+//! more nodes show it in one lap than can lie. So it does with their word that the receipt is in archives that do not give it.
 
 use core::time::Duration;
 

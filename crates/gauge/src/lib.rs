@@ -15,6 +15,7 @@ mod delivery;
 mod dry_run;
 mod fleet;
 mod hand_in;
+mod last;
 mod last_seal;
 pub mod list;
 mod look_up;

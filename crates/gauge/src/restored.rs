@@ -4,13 +4,14 @@
 //! the gauge has cause for doubt, it has the end of its log proved, and hands in again what is missing. After a restore
 //! it also looks for its last readings themselves, since its key may have used their numbers elsewhere.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tidewatch_client::{Pacer, ReadError};
 use tidewatch_proof::{Reading, SensorId};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::probe::{Probe, Unanswered};
 use crate::spool::{Counts, Spool, is_full};
@@ -20,6 +21,8 @@ use crate::{BadInput, Error, Gauge, Notice};
 const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(10));
 /// A gauge that is held up asks once the valley seems quick, and after this long whatever the nodes say.
 const OUTAGE_PAUSE: Duration = Duration::from_secs(60);
+/// How much longer a gauge that is held up waits for receipts from the archives.
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
 /// A gauge that waits to end, and has no other way to ask, gives up after so many failures.
 const FAILURES_MAX: u32 = 10;
 
@@ -32,6 +35,8 @@ pub(crate) enum Answer {
     },
     /// It reaches as far as it did, with something else for the gauge's readings from this number on.
     Whole(Result<Option<u64>, Unanswered>),
+    /// Only the archives have the receipts for these numbers, of which the first is the oldest that waits.
+    Dropped(RangeInclusive<u64>),
     Failed {
         error: ReadError,
         can_probe: bool,
@@ -101,7 +106,8 @@ impl Gauge {
         let is_unchecked = self.counts.unchecked > 0 && self.inquiry.failures == 0;
         let has_cause =
             self.inquiry.is_wanted || is_unchecked || self.inquiry.is_relied_on && self.counts.waiting == 0;
-        if self.counts.logged == 0 {
+        let may_be_dropped = is_held_up && self.reader.roster().file().retention.is_some();
+        if self.counts.logged == 0 && !may_be_dropped {
             self.inquiry.close();
         } else if (has_cause || is_held_up) && self.inquiry.open.is_none() {
             let pause = if waits_to_end { PAUSES.0 } else { PAUSES.1 };
@@ -109,12 +115,18 @@ impl Gauge {
             let probe =
                 Probe { reader: self.reader.clone(), secret: self.secret.clone(), spool: self.spool.clone() };
             let (sensor, counts) = (self.sensor, self.counts);
+            let oldest = may_be_dropped.then(|| self.spool.lock().oldest_number()).flatten();
             let question = async move {
                 sleep_until(at).await;
                 if !has_cause {
                     _ = timeout(OUTAGE_PAUSE, probe.reader.seems_quick()).await;
                 }
-                ask(&probe, sensor, counts).await
+                match ask(&probe, sensor, counts).await {
+                    whole @ Answer::Whole(_) => {
+                        ask_dropped(&probe, sensor, counts, oldest).await.unwrap_or(whole)
+                    }
+                    other => other,
+                }
             };
             (self.inquiry.open, self.inquiry.is_wanted) = (Some((counts.logged, question.boxed())), false);
             self.inquiry.checks = counts.unchecked > 0;
@@ -128,6 +140,7 @@ impl Gauge {
     ) -> Result<(), Error> {
         let outcome = match answer {
             Answer::Short { last, reading } => self.go_back(last, reading, logged).await,
+            Answer::Dropped(numbers) => self.do_without_receipts(numbers).await,
             Answer::Whole(Ok(first_lost)) if self.inquiry.checks => {
                 let to = self.counts.unchecked;
                 let kept = self.with_spool(move |spool| spool.end_check(first_lost)).await;
@@ -175,10 +188,31 @@ impl Gauge {
             (self.tell)(Notice::Skipped { place: "rows that came before".into(), why });
         }
         // A client sends in the order of handing in, and the lost numbers must now go first.
-        (self.in_flight, self.outcomes) = Default::default();
-        (self.client, *self.pacer.lock()) = (self.reader.client(), Pacer::default());
+        self.hand_in_anew();
         Ok(())
     }
+
+    /// Sets those rows aside, unless a receipt has come meanwhile.
+    async fn do_without_receipts(&mut self, numbers: RangeInclusive<u64>) -> std::io::Result<()> {
+        if self.spool.lock().oldest_number() != Some(*numbers.start()) {
+            return Ok(());
+        }
+        self.hand_in_anew();
+        self.with_spool(move |spool| spool.set_aside_unproved(*numbers.end())).await
+    }
+
+    /// Forgets all that is in flight.
+    fn hand_in_anew(&mut self) {
+        (self.in_flight, self.outcomes) = Default::default();
+        (self.client, *self.pacer.lock()) = (self.reader.client(), Pacer::default());
+    }
+}
+
+async fn ask_dropped(probe: &Probe, sensor: SensorId, counts: Counts, oldest: Option<u64>) -> Option<Answer> {
+    let (oldest, up_to) = (oldest?, counts.logged + counts.waiting);
+    let dropped = probe.reader.own_dropped(sensor, &probe.secret, oldest, up_to).await?;
+    sleep(ARCHIVE_PATIENCE).await;
+    Some(Answer::Dropped(oldest..=dropped))
 }
 
 async fn ask(probe: &Probe, sensor: SensorId, Counts { logged, waiting, unchecked, .. }: Counts) -> Answer {

@@ -9,11 +9,12 @@ use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use tidewatch_client::ReadError;
 use tidewatch_proof::{Entry, Kind};
 use tokio::sync::mpsc::Receiver;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::ahead::Ahead;
 use crate::decode::Declaration;
 use crate::delivery::Delivery;
+use crate::last::Last;
 use crate::source::{Outlet, Source, Start, intake};
 use crate::spool::{Old, Spool, is_full, skipped};
 use crate::{Error, Gauge, Notice, migrate};
@@ -22,8 +23,6 @@ use crate::{Error, Gauge, Notice, migrate};
 const DELIVERIES_MAX: usize = 256;
 /// The rows for which room is taken in advance: 22 hours at one every 2 s, or one read of an input that can wait.
 const RESERVE_ROWS: (u32, u32) = (40_960, 2048);
-/// How long a gauge that has a spool waits to hear its last number, before it goes by the spool.
-const ASK_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a new spool waits between two tries.
 const ASK_PAUSE: Duration = Duration::from_millis(500);
 /// How long a source has, after a stop, to finish what it has begun.
@@ -39,9 +38,6 @@ const OLD_PATIENCE: Duration = Duration::from_secs(600);
 
 const IS_BEHIND: &str =
     "has not signed its sensor's last reading: if it is an old copy, the rows since then may be logged again";
-
-/// The sensor's last entry, if it has any.
-type Last = Option<Entry>;
 
 enum Ending {
     /// The input has ended, and all of it is saved.
@@ -339,20 +335,5 @@ impl Gauge {
         }
         let question = self.ask_last_entry();
         sleep(pause).then(|()| question).map_ok(Some).boxed()
-    }
-
-    /// The last entry that was saved before the question, by a proof that no liar can feign.
-    fn ask_last_entry(&self) -> impl Future<Output = Result<Last, ReadError>> + use<> {
-        let (reader, sensor) = (self.reader.clone(), self.sensor);
-        async move { Ok(reader.last_at_start(sensor).await?.map(|receipt| receipt.entry)) }
-    }
-
-    /// The last entry that some node can show, if the nodes answer in good time.
-    pub(crate) fn ask_known_entry(&self) -> impl Future<Output = Option<Last>> + use<> {
-        let (reader, sensor) = (self.reader.clone(), self.sensor);
-        async move {
-            let answer = timeout(ASK_PATIENCE, reader.last_known(sensor)).await;
-            Some(answer.ok()?.ok()?.map(|receipt| receipt.entry))
-        }
     }
 }

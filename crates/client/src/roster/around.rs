@@ -7,13 +7,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use tidewatch_proof::{NodeId, Receipt, Roster, SensorId};
+use tidewatch_proof::{NodeId, Roster, SensorId};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::canvass::{SAMPLE, canvass, quorum_of};
 use super::{Claim, Currency, STATUS_TIME_MAX, TRANSITION_TIME_MAX};
-use crate::{ReadError, Reader};
+use crate::{Last, ReadError, Reader};
 
 /// How long a start waits for a quorum of them. A reader must work in an outage too.
 const WAIT_MAX: Duration = Duration::from_secs(2);
@@ -129,13 +129,13 @@ impl Reader {
         }
     }
 
-    /// The same as [`Reader::last`], for a sensor's start. A sensor drops what it has a receipt for, so this
+    /// The same as [`Reader::last_number`], for a sensor's start. A sensor drops what it has a receipt for, so this
     /// also [asks around](Self::ask_around_once), but only when the link is known to work.
-    pub async fn last_at_start(&self, sensor: SensorId) -> Result<Option<Receipt>, ReadError> {
+    pub async fn last_at_start(&self, sensor: SensorId) -> Result<Last, ReadError> {
         let epoch = self.roster().params().epoch;
-        let last = self.last(sensor).await?;
+        let last = self.last_number(sensor).await?;
         self.ask_around_once().await?;
-        if self.roster().params().epoch == epoch { Ok(last) } else { self.last(sensor).await }
+        if self.roster().params().epoch == epoch { Ok(last) } else { self.last_number(sensor).await }
     }
 
     /// [Asks around](Self::ask_around) once for all clones. It fails if the roster has been replaced by one that cannot be had.

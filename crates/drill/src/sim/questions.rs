@@ -146,5 +146,5 @@ fn answer(log: &Reader, sensor: SensorId, fresh: FreshProof) -> Option<SensorLas
     let state = log.state_proof(sensor).ok()?;
     let last = state.state.last;
     let receipt = (last > 0).then(|| log.receipt(state.state.index)).transpose().ok()?;
-    Some(SensorLast { sensor, last, receipt, state: Some(state), fresh: Some(fresh) })
+    Some(SensorLast { sensor, last, dropped: 0, receipt, state: Some(state), fresh: Some(fresh) })
 }

@@ -74,6 +74,8 @@ pub struct Gauge<K, S> {
     inherited: u64,
     /// Whether the oldest entry is stored with the signature of an earlier key.
     is_rekeyed: bool,
+    /// Whether a node has said that an old number's receipt is in absent archives. Requests then ask for the state.
+    lacks_receipts: bool,
     /// When to ask for a receipt. The first is not put off, since it shows whether the numbers are taken.
     receipt_at: Option<Duration>,
 }
@@ -117,7 +119,16 @@ enum Verdict {
     Taken,
     /// The receipt is of a gap that goes on past the number. The reading may be in the log before it.
     Overlapped,
+    /// The log is proved to hold the number, and the node says that only absent archives could show which entry has it.
+    Archived,
     Lost,
+}
+
+impl Verdict {
+    /// Whether it counts only as the word of the node that has given it.
+    fn is_in_doubt(self) -> bool {
+        matches!(self, Self::Overlapped | Self::Archived)
+    }
 }
 
 impl Request {
@@ -161,6 +172,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             logged: released,
             inherited,
             is_rekeyed: false,
+            lacks_receipts: false,
             receipt_at: Some(Duration::ZERO),
         };
         gauge.check_key();
@@ -218,8 +230,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         }
         self.request_deadline().filter(|&deadline| deadline <= now)?;
         if self.retry.move_on(now) {
-            // A gap counts only as the word of the node that has shown it.
-            self.verdicts = self.verdicts.map(|verdict| verdict.filter(|&it| it != Verdict::Overlapped));
+            self.verdicts = self.verdicts.map(|verdict| verdict.filter(|it| !it.is_in_doubt()));
             if let Some(doubt) = &mut self.doubt {
                 doubt.move_on(self.retry.failures() > self.settings.addresses.into());
             }
@@ -321,10 +332,16 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
                 }
             }
             (Verdict::Overlapped, Some(_)) => return self.doubt_gap(now, number),
+            (Verdict::Archived, Some(_)) => {
+                // A log that ends beyond this run has it all from an earlier life.
+                let is_clear = number == self.gap_holds && self.chain.sealed_number() > self.queue.last();
+                return self.doubt(now, number, is_clear);
+            }
             // It can be read again, so its receipt will tell what has become of it.
             (Verdict::Lost, Some(_)) => return self.ask_again_later(now),
         };
         self.doubt = None;
+        self.lacks_receipts &= verdict != Verdict::Saved;
         self.chain.settle(number, own.as_ref().filter(|_| verdict == Verdict::Saved));
         self.session.collector.finish(now, self.settings.answer_wait, number);
         self.hedge.settle(now, number, self.settings.addresses);
@@ -387,7 +404,11 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
 
     /// What proves all the new readings up to this number.
     fn question_for(&self, number: u64) -> Question {
-        if number > self.session.proved + 1 { Question::State } else { Question::Receipt }
+        if number > self.session.proved + 1 || self.lacks_receipts {
+            Question::State
+        } else {
+            Question::Receipt
+        }
     }
 
     /// How long the link takes over the proof of this number, if that is a state. To ask again meanwhile would bring a second.
@@ -402,7 +423,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
 
     /// Whether the oldest reading cannot be settled with this verdict until a state has shown where the log ends.
     fn needs_logs_end(&self, verdict: Verdict) -> bool {
-        matches!(verdict, Verdict::Taken | Verdict::Overlapped) && !self.queue.knows_logs_end()
+        (verdict == Verdict::Taken || verdict.is_in_doubt()) && !self.queue.knows_logs_end()
     }
 
     fn next_ask(&mut self, now: Duration) -> Result<Option<Ask>, Overdue> {
@@ -516,9 +537,8 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         }
         // A tag is slow to make, and a liar can repeat its answers at will. Only a request's challenge counts just once.
         if !self.session.has_new_tag || matches!((&answer, &request), (Answer::Challenge(_), Some(_))) {
-            let tag = tag_key
-                .zip(echo)
-                .and_then(|(key, echo)| crate::tag_for(&self.keys, self.retry.node(), key, echo));
+            let node = self.retry.node();
+            let tag = tag_key.zip(echo).and_then(|(key, echo)| crate::tag_for(&self.keys, node, key, echo));
             self.session.echo = tag.or(echo).or(self.session.echo);
             self.session.has_new_tag = tag.is_some();
         }
@@ -541,6 +561,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
                 self.verifier.verify_mark(&self.keys, mark).ok_or(BadAnswer::FalseReceipt)?;
             }
             (Answer::Mark(_), _) => {}
+            (Answer::Archived, _) => self.take_archived(now, ask),
             (Answer::Unavailable | Answer::Content(_), _) => self.retry.leave(now),
             (Answer::Rejected, _) => return Err(BadAnswer::Rejected),
             (Answer::Acknowledged(_), None) => self.session.collector.acknowledge(now, id),
@@ -637,6 +658,13 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         Ok(())
     }
 
+    fn take_archived(&mut self, now: Duration, ask: Option<Ask>) {
+        self.lacks_receipts = true;
+        let Some(Ask { number, question: Question::Receipt, .. }) = ask else { return self.retry.leave(now) };
+        self.verdicts[slot(number)].get_or_insert(Verdict::Archived);
+        self.session.collector.finish(now, self.settings.answer_wait, number);
+    }
+
     fn take_state(&mut self, now: Duration, state: State) -> Result<(), BadAnswer> {
         let number = self.check_state(state)?.min(self.queue.last());
         self.advance(now, number, self.queue.read(number).filter(|_| self.chain.has_saved(number)));
@@ -685,20 +713,23 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
     /// No receipt can show that a gap was the first entry to cover a number. The chain may. If not, each node gets a turn
     /// to show the reading instead.
     fn doubt_gap(&mut self, now: Duration, number: u64) -> Option<Settled> {
-        let (addresses, liars) = (self.settings.addresses, self.liars());
         let read = |number| self.queue.waiting(number);
         let is_saved = self.wide_gap.as_ref().and_then(|gap| self.chain.is_before(number, gap, read));
         if is_saved == Some(true) {
             self.verdicts[slot(number)] = Some(Verdict::Saved);
-        } else if is_saved == Some(false)
-            || number == self.gap_holds
-            || self.doubt.get_or_insert(Doubt::new(now)).show(now, addresses, liars)
-        {
-            (self.verdicts[slot(number)], self.gap_holds) = (Some(Verdict::Taken), number + 1);
-        } else {
+            return self.next_settled(now);
+        }
+        self.doubt(now, number, is_saved == Some(false) || number == self.gap_holds)
+    }
+
+    /// Counts the oldest number as taken if that `is_clear`, or once each node has had its turn to show the reading.
+    fn doubt(&mut self, now: Duration, number: u64, is_clear: bool) -> Option<Settled> {
+        let (addresses, liars) = (self.settings.addresses, self.liars());
+        if !is_clear && !self.doubt.get_or_insert(Doubt::new(now)).show(now, addresses, liars) {
             self.retry.leave(now);
             return None;
         }
+        (self.verdicts[slot(number)], self.gap_holds) = (Some(Verdict::Taken), number + 1);
         self.next_settled(now)
     }
 

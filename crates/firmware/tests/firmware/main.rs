@@ -1,6 +1,7 @@
 //! The firmware's gauge against published vectors and scripted nodes. `crates/firmware-c/check` tries it on real ones.
 #![allow(clippy::unwrap_used)]
 
+mod archives;
 mod chains;
 mod copies;
 mod link;

@@ -210,6 +210,12 @@ pub enum BadInput {
     /// It is a counter's step from a total that may be older than the last one that was logged.
     #[error("its rain may be logged already, since this spool has not signed the log's last rain")]
     StaleTotal,
+    /// The log has its number, and no receipt shows whether for this row.
+    #[error(
+        "it is most likely saved, but its receipt is in archives that do not give it. Look for it with `tidewatch history` \
+         once they do"
+    )]
+    Unproved,
     /// It has a counter's total under an old date, for which the spool has another step or none.
     #[error(
         "its total is no repeat, though its date is before the counter's last: set the logger's clock right, and \

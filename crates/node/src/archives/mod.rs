@@ -105,6 +105,11 @@ impl Archives {
         Some(RetentionStatus { floor: self.log.floor(), needed, archives: lock(&self.statuses).clone() })
     }
 
+    /// Whether no archive vouched for anything at the last look.
+    pub(crate) fn are_all_away(&self) -> bool {
+        lock(&self.statuses).iter().map(|it| it.size).max() == Some(0)
+    }
+
     /// The entries that it has left to the archives after they had served those, to it or to a correct peer.
     pub(crate) fn checked(&self) -> u64 {
         self.log.floor().min(self.unchecked_from.load(SeqCst))

@@ -46,6 +46,11 @@ impl Answer {
         Self::Error(ResponseType::Forbidden, "this node is read only with credentials, over HTTP".into())
     }
 
+    /// Firmware goes by these very bytes.
+    pub(super) fn archived() -> Self {
+        Self::Error(ResponseType::ServiceUnavailable, "archived".into())
+    }
+
     pub(super) fn refused(reason: Reason) -> Self {
         let code =
             if reason.may_retry() { ResponseType::ServiceUnavailable } else { ResponseType::Forbidden };

@@ -93,6 +93,8 @@ pub enum Verdict {
     Logged(Box<Receipt>),
     /// The sensor's state, which holds that number.
     State(Box<StateProof>),
+    /// The log has the last one's number, in history that the archives do not give.
+    Archived,
     /// One was refused.
     Refused(Reason),
     /// One is false under the node's roster, which may be old.
@@ -241,6 +243,7 @@ impl Endpoint {
             (Verdict::Refused(reason), _) if job.needs_full_form(reason) => Answer::NeedsFullForm,
             (Verdict::Refused(reason), _) => Answer::refused(reason),
             (Verdict::Doubted, _) => Answer::refused(Reason::NotReady),
+            (Verdict::Archived, _) => Answer::archived(),
             (Verdict::Withheld, _) => Answer::private(),
         };
         self.admission.crowded_at = needs_tag.then_some(now).or(self.admission.crowded_at);

@@ -180,14 +180,21 @@ async fn submit(api: &Arc<Api>, socket: &UdpSocket, job: &mut Job) -> Verdict {
     }
     let (is_logged, mut answer) = (run.is_logged(), pin!(run.answer()));
     let prompt = if is_logged { timeout(SCAN_TIME_USUAL_MAX, &mut answer).await.ok() } else { None };
+    let last = &job.entries()[job.entries().len() - 1..];
+    let is_dropped = is_logged
+        && last[0].key_number() <= api.log.number_at_floor(job.sensor())
+        && api.keys().check_entries(last);
     let mut answer = match prompt {
         Some(answer) => answer,
+        // What they may still give is lent to the node meanwhile, and is there when the gauge asks again.
+        None if is_dropped && api.archives.are_all_away() => return Verdict::Archived,
         None => {
             acknowledge(socket, job);
             answer.await
         }
     };
     match (answer.outcomes.pop(), answer.seal) {
+        (Some(Outcome::Refused { reason: Reason::NotReady, .. }), _) if is_dropped => Verdict::Archived,
         (Some(Outcome::Saved(logged) | Outcome::Refused { logged: Some(logged), .. }), Some(seal)) => {
             Verdict::Logged(Box::new(logged.with_seal(seal)))
         }

@@ -14,14 +14,15 @@ use crate::harness::eventually;
 use crate::witnesses::put_back_beside;
 
 #[derive(Default)]
-struct Memory(Vec<Entry>);
+struct Memory(Vec<Entry>, u64);
 
 impl Spool for Memory {
     fn last(&self) -> u64 {
         self.0.len() as u64
     }
 
-    fn append(&mut self, entry: &Entry, _: u64) -> bool {
+    fn append(&mut self, entry: &Entry, released: u64) -> bool {
+        self.1 = released;
         self.0.push(entry.clone());
         true
     }
@@ -31,15 +32,18 @@ impl Spool for Memory {
     }
 
     fn released(&self) -> u64 {
-        0
+        self.1
     }
 
-    fn release(&mut self, _: u64) {}
+    fn release(&mut self, place: u64) {
+        self.1 = place;
+    }
 }
 
 /// Records each level that it is given, until nobody can give it more.
-fn run(
+pub(crate) fn run(
     valley: &tidewatch_proof::Valley,
+    sensor: u32,
     nodes: &[SocketAddr],
     levels: &Receiver<i32>,
     settled: &Sender<Settled>,
@@ -48,15 +52,18 @@ fn run(
         Vec::from_iter(valley.roster.nodes().iter().filter_map(|it| expand_key(&it.keys.vote_key)));
     let fitted = Valley { network: valley.roster.params().network, epoch: 1, vote_keys: &vote_keys };
     let settings = Settings {
-        sensor: 0,
+        sensor,
         addresses: nodes.len() as u16,
         answer_wait: Duration::from_millis(500),
         bytes_per_s: u32::MAX,
         receipt_interval: Duration::ZERO,
         first_id: 0,
     };
-    let mut gauge =
-        Gauge::new(settings, SoftwareKeys::new(fitted, &valley.sensors[0].seed()), Memory::default());
+    let mut gauge = Gauge::new(
+        settings,
+        SoftwareKeys::new(fitted, &valley.sensors[sensor as usize].seed()),
+        Memory::default(),
+    );
     let (socket, started, mut datagram) =
         (UdpSocket::bind("127.0.0.1:0").expect("a port"), Instant::now(), [0; _]);
     socket.set_read_timeout(Some(Duration::from_millis(20))).expect("it is not zero");
@@ -90,7 +97,7 @@ fn firmware_shows_up_whole_machines_that_were_put_back() {
         }
         let (valley, (give, levels), (tell, settled)) =
             (site.valley.clone(), mpsc::channel(), mpsc::channel());
-        thread::spawn(move || run(&valley, &nodes, &levels, &tell));
+        thread::spawn(move || run(&valley, 0, &nodes, &levels, &tell));
         give.send(9).unwrap();
         assert_eq!(eventually(|| "a receipt".into(), || settled.try_recv().ok()), Settled::Saved(1));
         site.nodes.fill_with(|| None);
