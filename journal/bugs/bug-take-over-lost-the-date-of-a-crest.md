@@ -10,6 +10,8 @@
 
 **A wrong first try.** I carried over only the crest that the old watch had found itself. The seeded model failed at seed 219: a gauge that is high only by an earlier version's word, under a higher threshold, has no crest of its own. Two edits later it was lowered by a backlog again. The date is now that of the crest or of the newest reading in order, whichever is later.
 
+I had also given rules with a window that much slack, in the belief that their crests lie a window beyond their readings. They do not, and a dry backlog from just before a storm passed for the storm itself.
+
 **Test.** `no_kill_and_no_backlog_lowers_a_gauge_however_little_is_read_again`, and the bookmark's own round trip.
 
 **Cost.** 20 bytes in the bookmark for each high gauge. The page rewrites `rules.high` every 10 s in a flood, where it did so only when a gauge rose or fell.

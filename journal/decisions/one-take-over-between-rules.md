@@ -11,6 +11,8 @@ The aim is that under logged rules, documents depend on the log alone. A review 
 - that no kill and no row from before a flood lowers a gauge whose newest reading is high;
 - that `verify` derives every document of the follower that keeps up.
 
+I wrote it together with the fixes, and then put each known bug back. It found the lost crest and the withheld alert at seed 0, and the figure that only `verify` kept at seed 4.
+
 Its first form demanded that a backlog lowers no high gauge at all, and failed at seeds 3 and 8. That was too much: a gauge can be high by an earlier version's word alone, while its newest reading is under the present threshold. It then found a real fault in my first fix, which [that bug's entry](../bugs/bug-take-over-lost-the-date-of-a-crest.md) describes.
 
 ## What is in one place

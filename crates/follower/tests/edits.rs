@@ -191,6 +191,31 @@ fn every_flood_has_an_alert_through_edits_and_verify_derives_each_document() {
 }
 
 #[test]
+fn a_sum_stays_high_though_all_that_is_read_again_is_a_dry_backlog_from_just_before_its_storm() {
+    let file = "sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'rain'\ntake = 'sum'\nwindow = '10m'\nabove = 20\nsilent_after = '5m'";
+    let rule = Rules::from_toml(file, &VALLEY.roster).expect("a sound rule").rules.remove(0);
+    let row = |index: u64, dated_s: u64, logged_s: u64, mm: u8| {
+        let measurements = vec![format!("rain={mm}").parse().expect("a value")];
+        let reading =
+            Reading { sensor: SensorId(0), number: index + 1, time_ms: 1_000 * dated_s, measurements };
+        let entries = vec![Entry::new(&Payload::Reading(reading), [0; 64]).expect("an entry")];
+        Stretch { from: index, entries, time: LogTime::from_bits(logged_s), dated: (0, None) }
+    };
+    let (mut old, mut heir) = (Watch::new(rule.clone(), 0), Heir::new(Watch::new(rule, 1), 1, 31));
+    assert_eq!(row(0, START_SECONDS, START_SECONDS, 30).run(&mut old, 0).len(), 1);
+    let now = START_SECONDS + 86_400;
+    for index in 1..=30 {
+        let late = row(index, START_SECONDS - 60 * (31 - index), now, 0);
+        assert_eq!(late.run(&mut old, 0), []);
+        heir.read(&late, 0);
+    }
+    let (mut watch, mut documents) = heir.succeed(old.standing(), LogTime::from_bits(now), &Used::default());
+    documents.extend(row(31, START_SECONDS - 30, now + 5, 0).run(&mut watch, 0));
+    assert_eq!((documents, watch.standing().high), (Vec::new(), old.standing().high));
+    assert_eq!(old.standing().high.len(), 1);
+}
+
+#[test]
 fn no_kill_and_no_backlog_lowers_a_gauge_however_little_is_read_again() {
     for seed in 0..SEEDS {
         let random = &mut StdRng::seed_from_u64(seed);

@@ -134,13 +134,12 @@ impl Gauge {
         Some((self.low.crest().unwrap_or(0).max(self.present()), self.logged)).filter(|(date, _)| *date > 0)
     }
 
-    /// Takes over another watch's [crest](Self::crest), unless it has read as far itself. That of a window can lie a window
-    /// beyond its reading.
-    pub(crate) fn inherit(&mut self, rule: &Rule, (date, logged): (i64, LogTime)) {
+    /// Takes over another watch's [crest](Self::crest), unless it has read as far itself.
+    pub(crate) fn inherit(&mut self, (date, logged): (i64, LogTime)) {
         if self.logged == LogTime::NONE {
             self.logged = logged;
         }
-        let is_unread = self.front() + rule.window_ms < date && self.low.crest() < Some(date);
+        let is_unread = self.front() < date && self.low.crest() < Some(date);
         if is_unread && self.logged.era() == logged.era() {
             self.low.hole(0);
             self.low.lose(date, millis(logged).unwrap_or(0));

@@ -398,7 +398,7 @@ impl Watch {
         for (&sensor, inherited) in &told.high {
             if let Some(crest) = told.crests.get(&sensor).filter(|_| self.rule.take != Take::Silence) {
                 let gauge = self.gauges.entry(sensor).or_insert_with(|| Gauge::new(self.known.start > 0));
-                gauge.inherit(&self.rule, *crest);
+                gauge.inherit(*crest);
             }
             if !self.known.high.contains_key(&sensor)
                 && !self.is_low(sensor)
