@@ -24,6 +24,16 @@ The first sketch dropped the messages of any gauge that stored none while others
 
 A message is known by its place in the order, which was its offset in its file. Moving it needed the place to be written out, and that shares one new format with the second copy.
 
+## Trials
+
+These are single runs of an optimised test build, on four shared cores of a loaded machine, with the spools in tmpfs. They show what survives, and not how fast.
+
+| Trial | Result |
+|---|---|
+| 4,000 devices on 1,200 MB, of which their spools' first pages took nearly all. Two of four nodes were paused while 400,000 rows came | The fleet took every message, and had logged all within a minute of the outage's end |
+| A gauge with no key beside a sound one, on 4 MB, with 4,000 messages of 1 kB for each | The sound one logged all. Once it had its key, the other logged a gap and about 800 rows |
+| The same, begun under `48088cfe` | That stopped after 905 rows with no byte free. This program then started on that disk, and logged the rest |
+
 ## What is left
 
 Spools of separate processes do not know of each other. Each still frees its own pages, so none stops for good, but an idle one's memory does not give way to another's backlog. A running gauge whose allowance stays below its device's rate fills its spool's 2,000,000 rows, and then the subscription's folder.

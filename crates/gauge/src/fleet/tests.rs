@@ -163,3 +163,39 @@ fn an_absent_gauge_leaves_room_to_the_others_and_finds_its_newest_messages_behin
     assert!(kept.len() > 100 && kept.iter().copied().eq(1_000 - kept.len() as i32..1_000), "{kept:?}");
     assert!(!start.take(1).contains(&GAP));
 }
+
+/// Gives `a` more than its share while its gauge is running and stores nothing.
+async fn hold_up_a_running_gauge(folder: &Path) -> Start {
+    let (mut start, (outlet, mut deliveries, _stop)) = (Start::on(folder), Outlet::new());
+    tokio::spawn(start.mailboxes[0].clone().deliver(crate::Declaration::default(), Saved::default(), outlet));
+    deliveries.recv().await.unwrap();
+    start.store.pretended_bytes = Some(1 << 20);
+    for number in 0..300 {
+        start.receive(&["a"], number, 1_000);
+        start.sorter.confine_absent(&mut start.store, Duration::ZERO);
+    }
+    start
+}
+
+#[tokio::test]
+async fn a_running_gauge_that_is_held_up_loses_no_message() {
+    let folder = folder();
+    assert!(hold_up_a_running_gauge(folder.path()).await.take(0).into_iter().eq(0..300));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the others have no room")]
+async fn known_issue_a_running_gauge_that_never_catches_up_fills_the_disk() {
+    let folder = folder();
+    assert!(hold_up_a_running_gauge(folder.path()).await.store.room().free > 0, "the others have no room");
+}
+
+#[test]
+#[should_panic(expected = "both copies were in that file")]
+fn known_issue_a_file_of_messages_that_is_emptied_loses_them() {
+    let folder = folder();
+    Start::on(folder.path()).receive(&["a"], 7, 1);
+    let (path, _) = files(folder.path()).into_iter().min().unwrap();
+    fs::write(path, []).unwrap();
+    assert_eq!(Start::on(folder.path()).take(0), [7], "both copies were in that file");
+}

@@ -93,3 +93,15 @@ fn one_that_has_given_way_signs_no_row_twice_and_takes_new_ones() {
     all.with(0, |spool| take(spool, 0..20_010, true)).unwrap();
     assert!(all.with(0, drain).into_iter().eq(20_000..20_010));
 }
+
+#[test]
+#[should_panic(expected = "logged rows keep the room")]
+fn known_issue_the_memory_of_another_processs_spool_does_not_give_way() {
+    let all = Shared::new(2, 1 << 20);
+    all.with(1, |spool| spool.mirror.neighbours = Arc::default());
+    all.with(0, |spool| {
+        (0..).step_by(100).find(|&at| take(spool, at..at + 100, true).is_err());
+        drain(spool);
+    });
+    assert!(all.with(1, |spool| take(spool, 0..5_000, true)).is_ok(), "logged rows keep the room");
+}
