@@ -153,7 +153,14 @@ impl Series {
 
     /// The span whose readings it needs.
     pub fn span(&self) -> TimeSpan {
-        TimeSpan::new(SpanClock::Gauge, self.asked.dates.start, Some(self.asked.dates.end - 1))
+        let dates = self.dates();
+        TimeSpan::new(SpanClock::Gauge, dates.start, Some(dates.end - 1))
+    }
+
+    /// Those readings' dates. A row's rain fell before its date, so a step of rain takes in its end and not its start.
+    fn dates(&self) -> Range<u64> {
+        let later_ms = u64::from(self.asked.kind == Kind::RAIN);
+        self.asked.dates.start + later_ms..self.asked.dates.end + later_ms
     }
 
     fn column(&self, sensor: SensorId) -> Option<usize> {
@@ -205,7 +212,7 @@ impl Grid {
 
     /// Takes any entry, and tells `note` the row of each reading that the series has, whether or not it is among these.
     pub fn take(&mut self, entry: &Entry, mut note: impl FnMut(u64)) {
-        let (series, dates) = (&*self.series, &self.series.asked.dates);
+        let (series, dates) = (&*self.series, self.series.dates());
         let Some(column) = series.column(entry.sensor()) else { return };
         let mut cell_of = |time_ms| {
             let row = dates.contains(&time_ms).then(|| (time_ms - dates.start) / series.step_ms())?;
