@@ -26,6 +26,8 @@ export function chart(view) {
   /** The reading that the viewer has picked, and on which curve. Until then it is the newest. */
   let picked = {};
   let charted = null;
+  /** The kind that the viewer has chosen. It outlasts a curve that is still empty. */
+  let wanted = LEVEL;
   const end = () => endOf(view.curve.span, view.now);
   const place = () => (picked.curve === view.curve ? Math.max(points.findLastIndex(isUpToPicked), 0) : points.length - 1);
   const isUpToPicked = ({ time, order }) => time < picked.time || (time === picked.time && order <= picked.order);
@@ -90,7 +92,8 @@ export function chart(view) {
   function trend() {
     const last = points.at(-1);
     const before = points.findLast((point) => point.time <= last.time - TREND_MS) ?? points[0];
-    if (before === last || view.curve.span.untilMs || view.chosen.state !== "on_time") return "";
+    // Each value of rain is an amount, so the difference between two is no trend.
+    if (Number(kinds.value) === RAIN || before === last || view.curve.span.untilMs || view.chosen.state !== "on_time") return "";
     const change = Number((last.value - before.value).toFixed(2));
     return `${change ? `${change > 0 ? "Up" : "Down"} ${Math.abs(change)} ${unit}` : "No change"} in ${duration(last.time - before.time)}`;
   }
@@ -113,6 +116,7 @@ export function chart(view) {
 
     const codes = [...new Set(curve.points.map(([code]) => code))].sort((a, b) => a - b);
     arrange(kinds, codes, (code) => new Option(kindOf(code)[0], code));
+    if (codes.includes(wanted)) kinds.value = wanted;
     kinds.hidden = codes.length < 2;
     const shown = Number(kinds.value);
     const own = curve.points.filter(([code, time]) => code === shown && time < view.now + AHEAD_MS);
@@ -143,17 +147,21 @@ export function chart(view) {
   /** Raw, as the chart is. It is there without a chart too, since it reaches into the archives. */
   function downloadTable() {
     const { chosen, curve: { span }, now } = view;
-    const code = Number(kinds.value) || LEVEL;
+    const code = Number(kinds.value) || wanted;
     const [[kind], period] = [kindOf(code), periodS || chosen.periodS || 1];
     const stepMs = 1000 * period * Math.ceil(span.seconds / period / ROWS_MAX);
     const start = span.untilMs ? startOf(span) : Math.floor(startOf(span, now) / stepMs) * stepMs;
-    const [since, until] = [start, end()].map((ms) => new Date(ms).toISOString());
+    // The chart has the reading at its span's end. A series leaves that out, unless it is of rain.
+    const [since, until] = [start, end() + (span.untilMs && code !== RAIN ? 1 : 0)].map((ms) => new Date(ms).toISOString());
     // Without its sign, an id may be another gauge's name.
     const gauges = `+${chosen.id}`;
     const asked = { gauges, kind, stat: code === RAIN ? "sum" : "most", step: `${stepMs / 1000}s`, since, until, raw: true };
     download(`v1/series?${new URLSearchParams(asked)}`, `${chosen.name}-${kind}-${since.slice(0, 10)}.csv`, "#saving");
   }
   $("#table").addEventListener("click", () => view.chosen && downloadTable());
-  kinds.addEventListener("change", show);
+  kinds.addEventListener("change", () => {
+    wanted = Number(kinds.value);
+    show();
+  });
   return show;
 }

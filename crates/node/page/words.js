@@ -50,8 +50,8 @@ export const distrust = ({ suspension, isLiar }) =>
   joined([suspension && `suspended until ${clock(suspension.untilMs, suspension.seenMs)}`, isLiar && "caught lying"]);
 
 /** How far a gauge is from its warning level, if it has one. */
-export function freeboard({ level, warning, isOver }) {
-  if (level === null || warning === null) return "";
+export function freeboard({ level, warning, isOver, state }) {
+  if (level === null || warning === null || state === "revoked") return "";
   // From the figures as they are shown, so that they add up.
   const distance = Math.abs(level.toFixed(2) - warning.toFixed(2));
   return `${distance > 0 ? metres(distance) : isOver ? "just" : "at or just"} ${isOver ? "over" : "under"}`;

@@ -33,7 +33,7 @@ const STEP_ENTRIES: usize = 512;
 pub(crate) struct Asked {
     sensor: SensorId,
     span_s: u32,
-    /// Its end, unless that is the present. Readings are sought up to the log's end all the same, since they can come late.
+    /// Its end, which counts as in a history, unless that is the present. Readings are sought up to the log's end all the same, since they can come late.
     until_ms: Option<u64>,
     /// The `next` of the answer before.
     from: Option<u64>,
@@ -65,8 +65,8 @@ pub(crate) async fn hydrograph(
 fn read(api: &Api, &Asked { sensor, span_s, until_ms, from }: &Asked) -> Result<Part, ReadError> {
     let (log, began, span_ms) = (&api.log, Instant::now(), 1_000 * u64::from(span_s));
     let (size, now_ms) = (log.size(), api.clock.wall_ms());
-    let dates = until_ms.map_or(0..u64::MAX, |until| until.saturating_sub(span_ms)..until);
-    let back_ms = until_ms.map_or(span_ms, |_| now_ms.saturating_sub(dates.start) + AHEAD_MS);
+    let dates = until_ms.map_or(0..=u64::MAX, |until| until.saturating_sub(span_ms)..=until);
+    let back_ms = until_ms.map_or(span_ms, |_| now_ms.saturating_sub(*dates.start()) + AHEAD_MS);
     let (floor, start) = (log.floor(), from.map_or_else(|| index_before(log, back_ms / 1_000), Ok)?);
     let moment_of = |date_ms: u64| {
         let width_ms =

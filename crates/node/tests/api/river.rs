@@ -314,3 +314,46 @@ fn the_first_look_finds_a_rise_that_began_just_before_what_it_reads() {
     until(|| decode::<Value>(rig.get("/page/river.json")).1["is_reading_back"] == false);
     assert_eq!(states(&rig)[1], "alert", "it is forgotten");
 }
+
+/// The dates and values on gauge 1's chart of so many seconds, up to this second.
+fn charted(rig: &Rig, span_s: u64, until_s: u64) -> Vec<(u64, f64)> {
+    let path = format!("/page/hydrograph.json?sensor=1&span_s={span_s}&until_ms={}", 1_000 * until_s);
+    let (mut from, mut points) = (String::new(), Vec::new());
+    until(|| {
+        let (_, mut part) = decode::<Value>(rig.get(&format!("{path}{from}")));
+        let some: Vec<(u8, u64, f64, u64)> = serde_json::from_value(part["points"].take()).unwrap();
+        points.extend(some.into_iter().map(|(_, date_ms, value, _)| (date_ms / 1_000, value)));
+        from = format!("&from={}", part["next"]);
+        part["is_whole"] == true
+    });
+    points
+}
+
+#[test]
+fn a_chart_has_the_readings_at_both_ends_of_its_span() {
+    let (rig, dusk) = (Rig::with_marks(), now_s() - 10_000);
+    for (number, date) in (1..).zip([dusk - 1, dusk, dusk + 3_600, dusk + 3_601]) {
+        report(&rig, 1, number, date, &format!("level={number}"));
+    }
+    assert_eq!(charted(&rig, 3_600, dusk + 3_600), [(dusk, 2.0), (dusk + 3_600, 3.0)]);
+}
+
+#[test]
+#[should_panic(expected = "the false level is drawn")]
+fn known_issue_a_chart_has_a_corrected_row_in_place_of_the_first() {
+    let (rig, then) = (Rig::with_marks(), now_s() - 600);
+    report(&rig, 1, 1, then, "level=3.1");
+    report(&rig, 1, 2, then, "level=1.31");
+    assert_eq!(charted(&rig, 120, then + 60), [(then, 1.31)], "the false level is drawn");
+}
+
+#[test]
+#[should_panic(expected = "the chart is empty")]
+fn known_issue_a_chart_of_the_past_has_the_readings_of_a_clock_that_was_minutes_ahead() {
+    let (rig, now) = (Rig::with_marks(), now_s());
+    let ahead = rig.sign(1, &Payload::Reading(reading(1, 1, now - 3_000, "level=2")));
+    seal(&rig, now - 3_600, vec![ahead]);
+    report(&rig, 2, 1, now - 3_500, "level=1");
+    report(&rig, 2, 2, now, "level=1");
+    assert_eq!(charted(&rig, 120, now - 2_940), [(now - 3_000, 2.0)], "the chart is empty");
+}

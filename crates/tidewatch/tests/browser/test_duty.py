@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import re
 import socket
 import subprocess
 import time
@@ -195,3 +196,23 @@ def test_a_chosen_span_is_read_by_touch_and_keyboard_and_saved(valley: Valley, p
     page.get_by_role("button", name="Last night").tap()
     until_s = int(eventually(lambda: page.url.partition("span=43200&until_ms=")[2])) / 1000
     assert (until_s - dusk) % DAY_S == 12 * 3600 and 0 <= time.time() - until_s < DAY_S + 60
+
+
+def test_a_chart_keeps_its_kind_and_its_table_has_the_spans_last_reading(valley: Valley, page: Page) -> None:
+    dawn = (int(time.time()) // 3600 - 3) * 3600
+    for ago_s, level, rain in [(1800, 1.5, 3), (0, 2.5, 4)]:
+        date = f"{datetime.fromtimestamp(dawn - ago_s, UTC):%FT%TZ}"
+        valley.report(3, level, f"rain={rain}", "--import", date)
+    for rain in [0, 3]:
+        valley.report(3, 1.0, f"rain={rain}")
+    page.goto(f"{valley.url}?gauge=3&span=3600&until_ms={1000 * dawn}")
+    expect(page.locator("#crest")).to_contain_text("Highest 2.5 m")
+
+    def values() -> list[float]:
+        return [float(value) for _, value in table(saved(page, page.locator("#table")))[1:] if value]
+
+    assert values() == [1.5, 2.5]
+    page.select_option("#kind", label="rain")
+    assert values() == [3, 4]
+    page.get_by_role("button", name="Hour").click()
+    expect(page.locator("#crest")).to_have_text(re.compile("^Highest 3 mm"))
