@@ -250,4 +250,12 @@ mod tests {
         }
         assert!(answered > 100);
     }
+
+    /// The whole machine was paused for an hour, and its clocks with it. No proof has come since it woke.
+    #[test]
+    #[should_panic(expected = "clear on a view that is an hour old")]
+    fn known_issue_a_follower_that_wakes_with_its_clocks_says_no_clear_before_a_new_proof() {
+        let answer = table().answer(&[3, 0, 1, 0, 1], &at(1));
+        assert_ne!(answer, Ok(vec![3, 2, 0, CLEAR as u8]), "clear on a view that is an hour old");
+    }
 }

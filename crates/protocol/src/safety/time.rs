@@ -183,4 +183,14 @@ mod tests {
         assert_eq!(after_round(&[(tick, 4, 2)]), before);
         assert_eq!(after_round(&[(Tick { round: 9, ..tick }, 7, 7)]), before);
     }
+
+    /// Liars can make up one tick with a few wrong clocks.
+    #[test]
+    #[should_panic(expected = "it is set back")]
+    fn known_issue_one_tick_does_not_set_log_time_back_under_protocol_1() {
+        let params = Params { protocol: 1, ..Valley::new([1; 32], 4, 1).unwrap().roster.params() };
+        let mark = Mark { time: LogTime::new(2, 1000).unwrap(), dated: 7, ..Mark::default() };
+        let after = Dating::of(&params, Some(&mark)).after(Tick { round: 8, seconds: 935 }, 9);
+        assert!(after.is_none_or(|it| it.time == mark.time), "it is set back");
+    }
 }

@@ -60,23 +60,25 @@ fn a_running_quorum_carries_a_rebooted_node_past_its_fence_at_once() {
     assert_eq!(node.status().reboot_wait_ms, 0);
 }
 
+/// The authors write the next round, with this sensor's first reading in the vertex whose digest is returned.
+fn write_next(node: &mut Puppet, sensor: u32) -> [u8; 32] {
+    node.wait_ms(PARAMS.pace_ms.into());
+    node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
+    node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(sensor, 1)]))
+}
+
 /// The machine is put back to before an echo, and the one peer that holds its certificate takes 50 s longer to boot.
 #[test]
 fn a_machine_that_is_put_back_does_not_vote_twice_if_a_peer_that_knows_is_back_within_a_minute() {
     let mut node = Puppet::serving(JOINED);
     let (image, peers) = (node.disk().clone(), node.peers());
-    let write = |node: &mut Puppet, sensor| {
-        node.wait_ms(PARAMS.pace_ms.into());
-        node.propose((slot(NEXT, 1), 0), Puppet::body(NEXT, &[]));
-        node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[reading(sensor, 1)]))
-    };
-    let first = write(&mut node, 0);
+    let first = write_next(&mut node, 0);
     *node.disk() = image;
     node.power_cut();
     node.handle(Input::Rebooted);
     node.certify(Statement::Seal(head(JOINED, &[])));
     node.answer(&peers[1..], JOINED, true);
-    write(&mut node, 1);
+    write_next(&mut node, 1);
     node.wait_ms(50_000);
 
     let echo = Statement::Slots { stage: Stage::Echo, round: NEXT, choices: vec![(0, Some(first))] };
@@ -94,6 +96,22 @@ fn a_machine_that_is_put_back_unseen_signs_no_slot_for_a_minute() {
     node.wait_ms(59_000);
     let binds = |it: &Message| matches!(it, Message::Vote(Statement::Slots { .. } | Statement::Seal(_), _));
     assert!(!node.said.iter().any(|(_, said)| binds(said)));
+}
+
+/// The same, and nobody who knows of that echo comes back. More than f such machines can fork the log.
+#[test]
+#[should_panic(expected = "two Echo votes in round")]
+fn known_issue_a_machine_that_is_put_back_unseen_never_votes_twice() {
+    let mut node = Puppet::serving(JOINED);
+    let (image, peers) = (node.disk().clone(), node.peers());
+    write_next(&mut node, 0);
+    *node.disk() = image;
+    node.power_cut();
+    node.handle(Input::Rebooted);
+    node.certify(Statement::Seal(head(JOINED, &[])));
+    node.answer(&peers[1..], JOINED, true);
+    write_next(&mut node, 1);
+    node.wait_ms(100_000);
 }
 
 fn vote_from(node: &mut Puppet, peer: NodeId) {

@@ -9,6 +9,7 @@ mod defaults;
 mod doubts;
 mod drifts;
 mod imports;
+mod known_issues;
 mod log;
 mod log_time;
 mod overlaps;

@@ -79,3 +79,12 @@ fn a_digest_gives_the_figure_that_all_its_readings_would_and_counts_none_twice()
         held.drain(..surplus);
     }
 }
+
+/// It looks like an old flood that a stranger passes on.
+#[test]
+#[should_panic(expected = "no alert")]
+fn known_issue_a_clock_that_goes_wrong_in_an_outage_raises_an_unsaved_alert() {
+    let mut log = Log::new(LEVEL);
+    log.live(0, &[(1_000, 1.0)]);
+    assert_eq!(high(&log, 1_005, &[(5, "level=4")]), Some(0), "no alert");
+}

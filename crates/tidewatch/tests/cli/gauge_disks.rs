@@ -177,13 +177,27 @@ fn a_serial_ports_rows_are_not_lost_with_the_gauge_once_the_disk_and_the_reserve
 /// The disk is then just as it is if no row had come, so any end in the middle of a port's rows counts as a loss of rain.
 #[test]
 fn a_serial_ports_rain_that_is_lost_with_the_machine_once_the_disk_and_the_reserve_are_full_leaves_a_gap() {
-    let empty_shared_memory = |site: &Site| {
-        let spool = u64::from_le_bytes(heads(site)[18..26].try_into().unwrap());
-        fs::remove_file(format!("/dev/shm/tidewatch-{spool:016x}-intake")).unwrap();
+    let reboot = |site: &Site| {
+        empty_shared_memory(site);
         // The next row is then no further amount of the first one's period.
         std::thread::sleep(std::time::Duration::from_secs(1));
     };
-    assert_eq!(logged_around_a_row_that_found_no_room("rain", empty_shared_memory)[..2], ["1", "gap 2-2"]);
+    assert_eq!(logged_around_a_row_that_found_no_room("rain", reboot)[..2], ["1", "gap 2-2"]);
+}
+
+fn empty_shared_memory(site: &Site) {
+    let spool = u64::from_le_bytes(heads(site)[18..26].try_into().expect("eight bytes"));
+    fs::remove_file(format!("/dev/shm/tidewatch-{spool:016x}-intake")).expect("it is there");
+}
+
+#[test]
+#[should_panic(expected = "the row is lost")]
+fn known_issue_a_row_that_found_no_room_on_the_disk_outlasts_a_reboot() {
+    assert_eq!(
+        logged_around_a_row_that_found_no_room("level", empty_shared_memory)[1],
+        "2",
+        "the row is lost"
+    );
 }
 
 /// The disk may be full by the first start on a port.

@@ -261,3 +261,21 @@ fn a_crashed_brokers_old_queue_is_not_doubled_by_a_gauge_that_was_restarted_too(
     broker.publish("weir", &timed(2), &[]);
     assert_eq!(logged(&site, 4), ["1", "20", "30", "2"]);
 }
+
+#[test]
+#[should_panic(expected = "lost with no gap")]
+fn known_issue_a_level_that_a_brokers_crash_has_lost_leaves_a_gap() {
+    let site = Site::start();
+    let mut broker = Mosquitto::start(&site);
+    let mut gauge = listening(&site, &broker, "weir");
+    broker.publish("weir", &timed(1), &[]);
+    gauge.wait_for("saved number 1 ");
+    gauge.stop();
+    broker.restart();
+    broker.publish("weir", &timed(2), &[]);
+    broker.kill();
+    broker.resume();
+    let _gauge = listening(&site, &broker, "weir");
+    broker.publish("weir", &timed(3), &[]);
+    assert_ne!(logged(&site, 2), ["1", "3"], "a level is lost with no gap");
+}

@@ -286,3 +286,11 @@ fn the_index_of_readings_dated_ahead_outlasts_drops_and_restarts_and_is_rebuilt_
     guided.site.wait_until_serving();
     eventually(|| "the kept index".into(), || (ahead(&guided.site, 1, date) == whole).then_some(()));
 }
+
+#[test]
+#[should_panic(expected = "the evidence is not proved whole")]
+fn known_issue_evidence_proves_that_it_lacks_no_reading_that_was_dated_far_ahead() {
+    let (guided, date) = with_a_reading_days_ahead();
+    let evidence = guided.site.run(&format!("evidence 1 --since {}", timestamp(1_000 * date)), "");
+    assert!(!guided.site.run("verify", &evidence).contains("may lack"), "the evidence is not proved whole");
+}

@@ -196,3 +196,14 @@ fn an_export_says_once_that_its_indices_must_not_be_rounded() {
     assert_eq!(String::from_utf8_lossy(&said).matches("rounds them").count(), 1);
     site.spawn("follow --format csv").wait_for("rounds them");
 }
+
+#[test]
+#[should_panic(expected = "taken for repeats")]
+fn known_issue_a_program_that_rounds_the_index_keeps_every_packed_reading() {
+    let site = Site::start();
+    site.write("rows.csv", &rows(1..=700));
+    site.run(&format!("{GAUGE} --file rows.csv"), "");
+    let mut lines = objects(&site.run("tail --from 0 --once --json", ""));
+    lines.dedup_by_key(|line| line["index"].as_f64().map(f64::trunc));
+    assert_eq!(lines.len(), 700, "the others are taken for repeats");
+}

@@ -364,3 +364,12 @@ fn a_gauge_with_an_old_spool_hands_in_again_what_a_forger_has_given_receipts_for
     let log = site.run("tail --from 0 --once", "");
     assert!(log.contains("4.444") && log.contains("5.555"), "{log}");
 }
+
+/// With the first roster alone and no node, a forgery by its nodes' keys has just the form of a true receipt.
+#[test]
+#[should_panic(expected = "the forgery is verified")]
+fn known_issue_a_verifier_with_no_later_roster_refuses_what_retired_keys_forge() {
+    let site = Site::laid_out();
+    forge(&site);
+    assert!(!site.output("verify --offline forged.json", "").status.success(), "the forgery is verified");
+}

@@ -4,6 +4,7 @@ mod declarations;
 mod documents;
 mod formats;
 mod instruments;
+mod known_issues;
 mod look_alikes;
 mod own_forms;
 mod periods;

@@ -99,3 +99,18 @@ fn a_row_is_not_dated_by_a_newline_that_comes_with_the_next_line() {
     }
     assert_eq!(rows.rows[0].sample.time_ms, 1_000);
 }
+
+#[test]
+#[should_panic(expected = "the flood is not logged")]
+fn known_issue_a_flood_without_a_time_that_has_waited_is_logged() {
+    let heights = stored("", &[("1\n", Age::Live), ("4\n", Age::Waited)]);
+    assert!(heights.split(' ').any(|it| it == "4"), "the flood is not logged: {heights}");
+}
+
+/// The logger has kept these since before the flood, and gives them at its usual pace.
+#[test]
+#[should_panic(expected = "an old row passes for the present level")]
+fn known_issue_rows_without_a_time_from_a_loggers_buffer_do_not_pass_for_live_ones() {
+    let heights = stored("", &[("1\n", Age::Live), ("2\n", Age::Live)]);
+    assert!(!heights.ends_with('2'), "an old row passes for the present level: {heights}");
+}

@@ -101,3 +101,15 @@ fn a_correction_that_is_taken_back_leaves_both_values_in_the_log_once() {
     }
     assert_eq!(restores::settled(&mut spool), ["1=5", "2=6", "3..=3"]);
 }
+
+#[test]
+#[should_panic(expected = "the wrong value stays the last")]
+fn known_issue_a_correction_that_is_taken_back_gives_way_to_the_first_value() {
+    let (mut spool, mut corrected) = (open(&MemoryDisk::new()), row(5, 1, true));
+    corrected.sample.measurements[0].value = 6;
+    for row in [row(5, 1, true), corrected, row(5, 1, true)] {
+        give(&mut spool, message([row])).unwrap();
+    }
+    let logged = restores::settled(&mut spool);
+    assert!(logged[2..].iter().any(|it| it.ends_with("=5")), "the wrong value stays the last: {logged:?}");
+}

@@ -303,3 +303,22 @@ fn a_name_means_its_present_gauge_and_a_number_never_means_two() {
     assert!(site.run("verify night.json", "").contains("2.125"));
     assert!(site.fail("roster revoke 2", "").contains("+2 for the first, or +1 for the second"));
 }
+
+#[test]
+#[should_panic(expected = "the forgery is not called false")]
+fn known_issue_a_figure_that_is_forged_after_an_edit_is_false_offline() {
+    let site = staffed();
+    let rule = |above| {
+        format!("gauges = {{ gauge-0 = 0, gauge-1 = 1 }}; agree = 2; kind = 'level'; above = {above}")
+    };
+    adopt(&site, &rule(4));
+    adopt(&site, &rule(3));
+    let _follower = follow(&site, "gate", "--logged-rules");
+    (0..2).for_each(|gauge| _ = site.submit(gauge, "level=3.5"));
+    let alert = site.read(&format!("gate/{}", documents(&site, "gate", 1)[0]));
+    site.run("evidence r --out night.json", "");
+    site.write("forged.xml", &alert.replace("(3.5 m)", "(9.5 m)"));
+    let code = site.output("verify --offline night.json forged.xml", "").status.code();
+    assert_ne!(code, Some(0), "the forgery is verified");
+    assert_eq!(code, Some(1), "the forgery is not called false");
+}

@@ -1,0 +1,58 @@
+//! Rivers that get a wrong answer, since another river leaves the same log.
+
+use tidewatch_rules::Answer;
+
+use crate::log::*;
+
+/// The flood takes the gauge away just after its last reading.
+#[test]
+#[should_panic(expected = "clear in a flood")]
+fn known_issue_a_gauge_that_has_drowned_is_not_clear_once_its_next_reading_is_missing() {
+    let mut log = Log::with_period(15, LEVEL);
+    log.live(0, &[(70, 1.0), (85, 1.0), (100, 1.0)]);
+    assert_ne!(log.at_minute(119).answer(), Answer::Clear, "clear in a flood");
+}
+
+/// The clock is an hour ahead, and each reading takes an hour to arrive. The flood has come meanwhile.
+#[test]
+#[should_panic(expected = "clear in a flood")]
+fn known_issue_low_readings_that_are_all_held_back_until_their_wrong_dates_are_not_clear() {
+    let mut log = Log::with_period(2, LEVEL);
+    for made in (0..10).step_by(2) {
+        log.at_minute(made + 60).minutes(&[(made + 60, 1.0)]);
+    }
+    assert_ne!(log.answer(), Answer::Clear, "clear in a flood");
+}
+
+/// A clock that is set back dates a new flood within an old one, whose readings the rule has forgotten.
+#[test]
+#[should_panic(expected = "no alert")]
+fn known_issue_a_flood_that_is_dated_within_a_forgotten_one_has_its_alert() {
+    let mut log = Log::new(LEVEL);
+    log.minutes(&every_two_minutes(0..20_000, |minute| if (60..100).contains(&minute) { 4.0 } else { 1.0 }));
+    assert_eq!(log.minutes(&[(81, 3.5)]), "!", "no alert");
+}
+
+/// It has rained a millimetre an hour for two days, and the counter's next step holds all of that.
+#[test]
+#[should_panic(expected = "a false alert")]
+fn known_issue_a_counters_drizzle_over_a_long_silence_raises_no_alert() {
+    let rows = [(0, 0.25), (15, 0.25), (30, 0.25), (30 + 2 * DAY_MINUTES, 48.0)];
+    assert_eq!(Log::with_period(15, SUM).live(0, &rows), "....", "a false alert");
+}
+
+#[test]
+#[should_panic(expected = "a false alert")]
+fn known_issue_one_late_row_of_a_flood_that_is_over_raises_no_alert() {
+    let mut log = Log::with_period(2, LEVEL);
+    log.live(0, &every_two_minutes(600..700, |_| 1.0));
+    assert_eq!(log.minutes(&[(100, 4.0)]), ".", "a false alert");
+}
+
+#[test]
+#[should_panic(expected = "the alert stands")]
+fn known_issue_a_clock_that_is_set_back_a_day_in_a_flood_soon_has_its_all_clear() {
+    let mut log = Log::new(LEVEL);
+    assert_eq!(log.live(0, &[(2_000, 4.0)]), "!");
+    assert!(log.live(-1_440, &every_two_minutes(562..900, |_| 1.0)).contains('o'), "the alert stands");
+}
