@@ -492,3 +492,92 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Two wrong dates kept a drowned gauge `clear`](bug-wrong-dates-teach-a-pace.md)
 - [Young history was dropped after the clocks had been wrong](bug-young-history-dropped-across-eras.md)
 - [The last copy of a stretch could go unchecked](bug-last-copies-passed-for-checked.md)
+
+## Found in `48088cfe`
+
+- [A container that was put back passed for a restart](bug-a-container-that-is-put-back-passes-for-a-restart.md)
+- [A node that slept while its peers got new addresses was found only after minutes](bug-a-node-that-slept-through-a-renumbering.md)
+- [A node that talked and cast no votes stopped a valley behind a thin backhaul](bug-a-node-that-talks-and-does-not-vote-stops-a-thin-valley.md)
+- [A link that worked one way passed for a sound one before a change of nodes](bug-a-one-way-link-passed-for-a-greeting.md)
+- [A gauge that never stored filled a fleet's disk](bug-absent-gauge-fills-a-fleets-disk.md)
+- [`officer ack` took the identifier of a later reading of the same flood](bug-ack-of-a-later-reading.md)
+- [One rule's alert waited behind 4,000 documents of another](bug-alert-behind-4000-documents.md)
+- [After an outage, a standing flood's only document had expired before it was sent](bug-alert-expired-before-it-was-sent.md)
+- [Amazon S3 would refuse every write](bug-amazon-refuses-unsigned-checksums.md)
+- [A node read an archived stretch again for each 1,024 entries](bug-archived-stretches-took-quadratic-time.md)
+- [Gauges whose backlogs were logged in turn never agreed](bug-backlogs-in-turn-never-agree.md)
+- [The page left out a span's last reading, forgot the chosen kind, and called a revoked gauge under its level](bug-charts-ends-kinds-and-margins.md)
+- [CoAP told a stranger the last numbers of a private log](bug-coap-tells-last-numbers.md)
+- [65534 was signed as a low river](bug-codes-beside-the-end-of-a-type.md)
+- [A copied row of the list had two gauges sign one logger's file](bug-copied-row-follows-the-same-file.md)
+- [A copier wrote over the only copy of readings that a restore had lost](bug-copier-wrote-over-a-lost-segment.md)
+- [A counter went on from another instrument's total](bug-counter-goes-on-from-another-instrument.md)
+- [A dead broker stopped the webhook and the alert files](bug-dead-broker-stops-other-outlets.md)
+- [Dead connections made live PLCs throw each other out](bug-dead-connections-crowd-out-plcs.md)
+- [Three errors repeated a token or a password](bug-errors-repeat-tokens.md)
+- [The LoRaWAN examples skipped a distance of 999 mm](bug-examples-skip-999-mm.md)
+- [An export overwrote its own file unless that was opened to append](bug-export-overwrites-its-file.md)
+- [The feed of PostgreSQL missed a second host, broke behind a pooler, and named no cure for a certificate](bug-feed-and-its-connections.md)
+- [One refused row stopped the feed of PostgreSQL, which said each second that it went on](bug-feed-claims-a-recovery.md)
+- [A feed that hung in a `COPY` locked out every feed](bug-feed-locked-out-by-a-copy.md)
+- [A fleet filled its disk with logged rows, and never read again](bug-fleet-fills-its-disk-with-logged-rows.md)
+- [A follower that started in an outage missed a flood that was saved](bug-follower-that-starts-in-an-outage-reads-nothing.md)
+- [Disks that turned up after a restore forked the log, or were erased](bug-found-disks-passed-by-their-size.md)
+- [The gap for a lost pipe stood up to three rows behind the loss](bug-gap-for-a-lost-pipe-comes-late.md)
+- [A gauge kept an old period, an old key, and the name of a spool that had moved](bug-gauge-keeps-what-it-started-with.md)
+- [A gauge waited for the receipt of a dropped entry](bug-gauges-waited-for-dropped-receipts.md)
+- [Ids were taken for places, in a roster that did not list its sites in order](bug-ids-were-taken-for-places.md)
+- [An import knew nothing of its gauge's station, counter or present](bug-import-begins-from-nothing.md)
+- [An import kept a flood out of the log for ten hours](bug-import-holds-back-live-rows.md)
+- [An import was ignored beside `--follow`, and a stopped file exited with 0](bug-import-ignored-or-misreported.md)
+- [A rule over 4,000 gauges missed rain, or added it twice](bug-large-rules-forget-rain.md)
+- [A follower with `--from` ran ahead of the officers' statements](bug-late-follower-ran-ahead-of-the-statements.md)
+- [One liar's lag stopped Python's `submit`](bug-liars-lag-stops-python.md)
+- [A link to daily files in monthly folders lost whole days](bug-link-through-monthly-folders-loses-days.md)
+- [An offset in the station list changed no value](bug-list-offset-changes-nothing.md)
+- [Logs that a flood can also leave gave `clear`](bug-look-alikes-gave-clear.md)
+- [A new spool logged its logger's whole file again](bug-lost-spool-logs-its-file-again.md)
+- [Memory grew with each change of the roster](bug-memory-grew-with-each-change-of-the-roster.md)
+- [Gauges behind one Modbus gateway starved each other](bug-modbus-gauges-starve-at-one-gateway.md)
+- [A name meant the wrong gauge](bug-name-looked-up-in-a-stale-roster.md)
+- [Another application's device was signed as the gauge, and ended a flood](bug-namesake-of-another-application.md)
+- [A node whose address had changed was healthy, and then never started again](bug-new-address-never-starts-again.md)
+- [On a private log, no archive could begin after lost history](bug-new-archive-showed-a-readers-token.md)
+- [The flood of a replaced LoRaWAN sensor was passed over without a word](bug-new-lorawan-session-is-passed-over.md)
+- [A new offset signed old rows again, as a flood](bug-new-offset-signs-old-rows.md)
+- [A gauge on a new topic kept the old device's series](bug-new-topic-keeps-the-old-series.md)
+- [No archive could begin where a node's log does](bug-no-archive-began-at-a-floor.md)
+- [After a kill, a webhook's last word in a flood was an old all-clear](bug-old-all-clear-after-a-kill.md)
+- [After an outage, late rows gave `clear`, floods were hidden, and calm rivers raised alerts](bug-old-log-time-opens-a-gate.md)
+- [An old offer hid a disk, and `accept-move` took a copy without its log](bug-old-offers-and-short-copies-passed.md)
+- [One bad byte cost a fleet all that its broker had kept](bug-one-bad-byte-costs-a-fleet-its-queue.md)
+- [One body that a receiver failed on held up all alerts for good](bug-one-body-blocks-a-webhook.md)
+- [One GET with no login killed a node](bug-one-request-kills-a-node.md)
+- [The spool refused rows that it had never had](bug-one-span-of-forgotten-dates.md)
+- [The page was green while the gate said `alert`](bug-page-green-under-an-old-file.md)
+- [The page was green beside a station whose probe had never worked](bug-page-was-green-beside-a-probe-that-never-worked.md)
+- [A Modbus gauge took its own clock for a logger's](bug-poll-takes-the-gauges-clock-for-a-loggers.md)
+- [In an outage, a flood at the top of a download raised no unsaved alert](bug-previews-of-a-newest-first-download.md)
+- [The page of a private log went blind once officers' statements passed the retention](bug-private-page-goes-blind.md)
+- [A refused row left a gate `clear` at 4 m](bug-refused-row-leaves-a-gate-clear.md)
+- [A follower that was stopped never sent a flood's documents if the rule had since been renamed](bug-renamed-rule-loses-documents.md)
+- [A counter's reset lost rain with no gap](bug-reset-loses-rain-with-no-gap.md)
+- [A step of a restore that was repeated, left or signed again did harm](bug-restore-steps-out-of-order.md)
+- [Restored folders lost their journals in a move, and in an upgrade](bug-restored-folders-lost-their-journals.md)
+- [After a return to an earlier threshold, a drowned gauge's newest document stayed an all-clear](bug-return-to-a-threshold-sent-no-alert.md)
+- [Revoking a dismantled gauge closed gates for good, and no command said so](bug-revocation-closed-gates-in-silence.md)
+- [Officers could enact rules that can never alert](bug-rules-that-cannot-alert.md)
+- [A `scale` with no `unit` signed a replaced logger's values in the wrong unit](bug-scale-turns-the-check-of-units-off.md)
+- [A series put rain in the step after the one in which it fell](bug-series-put-rain-in-the-next-step.md)
+- [A silent node that had left was given up, and `status` passed a last copy](bug-silent-holders-were-given-up.md)
+- [A gateway whose clock was two days behind signed rain that never fell](bug-slow-gateway-clock-signs-false-rain.md)
+- [A gateway whose clock was over a year behind skipped all true rows](bug-stale-gateway-clock-skips-true-rows.md)
+- [Officers and new followers needed every dropped segment](bug-statements-were-only-in-the-archives.md)
+- [Sensors' states were listed twice after a crash](bug-states-were-listed-twice-after-a-crash.md)
+- [Evidence that was stripped of its officers verified without a word](bug-stripped-evidence-verifies-in-silence.md)
+- [Suspensions were forgotten, and rules on silence mishandled them](bug-suspensions-are-forgotten.md)
+- [After a lost cache or an edit, a backlog from before the flood ended `alert`](bug-take-over-lost-the-date-of-a-crest.md)
+- [`verify` called a true alert false under an earlier roster](bug-true-alert-false-under-an-earlier-roster.md)
+- [Two stations in one file passed for one with a state](bug-two-stations-pass-for-a-state.md)
+- [Other people's devices filled a fleet's disk](bug-unknown-devices-fill-a-fleets-disk.md)
+- [True documents were unverified after an edit of `valid`](bug-verify-kept-a-figure-that-followers-void.md)

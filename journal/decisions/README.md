@@ -63,6 +63,25 @@ These replace many of the entries under [Bugs](../bugs/README.md).
 | [what-buckets-take-and-cost](what-buckets-take-and-cost.md) | Which buckets can hold an archive, and what does checking one cost? |
 | [drawn-copies](drawn-copies.md) | How does a radio gauge beat 16 liars with 15 copies? |
 
+## One invariant for each kind of fault
+
+| Entry | Question |
+|---|---|
+| [a-log-contains-its-closings](a-log-contains-its-closings.md) | How does a node know that its log contains a closing? |
+| [a-rosters-past](a-rosters-past.md) | Where does a roster keep its past? |
+| [a-vote-outlasts-an-offer](a-vote-outlasts-an-offer.md) | What does a node keep when a restore is begun again? |
+| [live-work-needs-no-archive](live-work-needs-no-archive.md) | Live work needs no archive |
+| [log-time-is-a-range](log-time-is-a-range.md) | How do rules allow for the old log time of the first rounds after an outage? |
+| [old-rows-give-way](old-rows-give-way.md) | How do live rows go ahead of imports and backlogs? |
+| [one-budget-for-a-disk](one-budget-for-a-disk.md) | How do spools share a disk, and what becomes of an absent gauge's messages? |
+| [one-doubt-for-every-refusal](one-doubt-for-every-refusal.md) | What follows a row that a gauge refuses, and for how long? |
+| [one-fingerprint-for-an-instrument](one-fingerprint-for-an-instrument.md) | How does a gauge know that it still reads the same instrument? |
+| [one-memory-for-each-gauge](one-memory-for-each-gauge.md) | How does a rule judge each of 4,000 gauges as it would one? |
+| [one-take-over-between-rules](one-take-over-between-rules.md) | What does an edited rule inherit, at followers, on the page and in `verify`? |
+| [outlets-wait-for-themselves](outlets-wait-for-themselves.md) | What may a document wait for? |
+| [what-a-panic-ends](what-a-panic-ends.md) | What does a panic end? |
+| [who-the-quorum-needs](who-the-quorum-needs.md) | When does the quorum need the few nodes behind a full link? |
+
 ## The mesh
 
 | Entry | Question |

@@ -28,7 +28,7 @@ A model that had not written a part then tried to break it on real nodes, for ab
 - The audit's control no longer showed a fork, since its twins had relied on the trust that was deleted.
 
 So five arguments from two histories fell or were narrowed when someone else attacked them. Such an argument should not be believed until then.
-The same checks left a dozen further faults open, which [the known issues](../../docs/known-issues.md#losses-and-wrong-answers) list. Most are inputs that a declaration could describe, and that nothing makes it describe.
+The same checks left a dozen further faults open, which [the known issues](../../docs/known-issues.md) list. Most are inputs that a declaration could describe, and that nothing makes it describe.
 
 ## The source did not shrink
 
