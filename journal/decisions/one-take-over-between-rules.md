@@ -22,5 +22,5 @@ Its first form demanded that a backlog lowers no high gauge at all, and failed a
 ## What is left
 
 - **A slow follower still sends its stand-in's documents,** and later ones refer to them. To end that, the bookmark must hold the switch that is pending, with what was told at it, and a queue of further switches. Only then can `Slow` and the excuses in `Replay::judge` go. That was too much for the time, and half of it would have made true documents false.
-- **The page has its own reading back,** and its own test of invalid figures in `river/floods.rs`. It reads ever further back, where a follower stops at 50,000 entries or the rule's reach. So after a lowered threshold the page can say `alert` for a gauge that drowned long before, while a gate says `unknown`. Neither says `clear`.
+- **The page has its own reading back,** and its own test of invalid figures in `river/floods.rs`. It reads ever further back, where a follower stops at 50,000 entries or the rule's reach. So after a lowered threshold the page can say `alert` for a gauge that drowned long before, while a gate says `unknown`. Neither says `clear`. `known_issue_a_lowered_threshold_raises_a_gauge_that_drowned_long_before` shows it.
 - The model has no pauses, renames, sums or silences, and drives `Heir`, not the follower's loop.

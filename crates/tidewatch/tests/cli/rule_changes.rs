@@ -137,6 +137,25 @@ fn a_flood_after_an_edit_has_an_identifier_of_its_own_though_the_new_rule_would_
     site.run(&format!("verify --rules level.toml {}", file_of(&alert)), "");
 }
 
+/// A follower reads back 50,000 entries or its rule's reach, while the page goes on until no gauge is in doubt.
+#[test]
+#[should_panic(expected = "the drowned gauge has no alert")]
+fn known_issue_a_lowered_threshold_raises_a_gauge_that_drowned_long_before() {
+    let (guided, ..) = Guided::with_history(|log| {
+        log.grow_to(100, 1..7);
+        log.log(&[(SensorId(0), 1_000 * log.seconds, 2_500)]);
+        log.grow_to(60_000, 1..7);
+    });
+    let site = &guided.site;
+    let mut follower = follow_a_level(site, "above = 3");
+    follower.wait_for("fresh");
+    follower.stop();
+    let mut follower = follow_a_level(site, "above = 2");
+    follower.wait_for("the rules have read the log again");
+    follower.stop();
+    assert!(follower.has_said("ALERT"), "the drowned gauge has no alert");
+}
+
 #[test]
 fn a_gauge_does_not_stay_high_by_a_value_that_an_edit_has_made_invalid() {
     let site = Site::start();
