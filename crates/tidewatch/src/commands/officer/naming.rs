@@ -70,7 +70,11 @@ async fn check(
                     && rule.measured(&reading).is_some_and(is_high)
             };
             ensure!(any(&may_raise), "the reading at index {index} raises no alert under its rule");
-            let rules = Vec::from_iter(own.iter().copied().filter(|it| may_raise(it) && !is_silence));
+            // An edit can raise its alert at the newest reading of a flood.
+            let is_edited = own.iter().any(|it| it.condition() != own[0].condition())
+                && minutes.acts.iter().any(|it| it.index > index && it.rules().is_some());
+            let rules =
+                Vec::from_iter(own.iter().copied().filter(|it| may_raise(it) && !is_silence && !is_edited));
             if let Some(first) = raised_before(minutes, reader, &rules, reading.sensor, (index, row)).await {
                 bail!("the reading at index {index} is of a flood that had its alert by index {first}");
             }
