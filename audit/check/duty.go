@@ -54,7 +54,7 @@ func (d *duty) readBounds() {
 	var version int
 	recent := map[int][]int32{} // each gauge's values since it was last in doubt, or the rules changed
 	newest := map[int]int32{}
-	pastEnd := map[int][]int32{} // each gauge's values that are dated after a suspension which log time has not yet ended
+	pastEnd := map[*statement][]int32{} // the values that are dated after each suspension, and logged within it
 	d.bounds = make([]map[string]bound, 1, d.size()+1)
 	for index, entry := range d.log {
 		now, logMs, bounds := d.before(int64(index)+1), d.logTimeMs(int64(index)), map[string]bound{}
@@ -68,7 +68,7 @@ func (d *duty) readBounds() {
 			if last := now.suspensions[entry.Sensor()]; last != nil && now.isSuspended(entry.Sensor(), entry.TimeMs()) {
 				recent[entry.Sensor()] = nil
 			} else if now.isSuspended(entry.Sensor(), logMs) {
-				pastEnd[entry.Sensor()] = append(pastEnd[entry.Sensor()], entry.Value())
+				pastEnd[last] = append(pastEnd[last], entry.Value())
 			}
 		}
 		for _, r := range file.Rule {
@@ -79,10 +79,9 @@ func (d *duty) readBounds() {
 				own := recent[gauge]
 				if now.isSuspended(gauge, logMs) {
 					notLow, b.hasSuspended, recent[gauge] = notLow+1, true, nil
-					mayBeHigh += kit.If(slices.ContainsFunc(pastEnd[gauge], isHigh), 1, 0)
+					mayBeHigh += kit.If(slices.ContainsFunc(pastEnd[now.suspensions[gauge]], isHigh), 1, 0)
 					continue
 				}
-				delete(pastEnd, gauge)
 				notLow += kit.If(isHigh(newest[gauge]), 1, 0)
 				mayBeHigh += kit.If(len(own) < settledReadings || slices.ContainsFunc(own[len(own)-settledReadings:], isHigh), 1, 0)
 			}

@@ -350,17 +350,19 @@ fn a_history_from_before_a_clock_was_set_right_brings_no_early_all_clear() {
 #[test]
 fn a_reading_that_is_forgotten_gives_no_all_clear() {
     let mut log = Log::crowded(LEVEL);
-    log.minutes(&every_two_minutes(0..5 * DAY_MINUTES, |_| 1.0));
+    log.minutes(&every_two_minutes(0..20 * DAY_MINUTES, |_| 1.0));
     assert_eq!(log.minutes(&[(DAY_MINUTES + 1, 4.0)]), "!");
-    assert!(!log.minutes(&every_two_minutes(DAY_MINUTES..5 * DAY_MINUTES, |_| 1.0)).contains('o'));
-    assert_eq!(log.minutes(&[(5 * DAY_MINUTES, 1.0)]), "o");
+    assert!(!log.minutes(&every_two_minutes(DAY_MINUTES..20 * DAY_MINUTES, |_| 1.0)).contains('o'));
+    assert_eq!(log.minutes(&[(20 * DAY_MINUTES, 1.0)]), "o");
 }
 
 #[test]
 fn fresh_rain_among_readings_that_are_forgotten_is_not_aged_by_a_history() {
     let mut log = Log::crowded(SUM);
     let dry = |minutes: std::ops::Range<u64>| Vec::from_iter(minutes.map(|minute| (minute, 0.0)));
-    assert!(log.minutes(&[dry(0..2_000), vec![(500, 35.0)]].concat()).ends_with('!'));
+    log.minutes(&dry(0..700));
+    (60 * 700..60 * 1_700).step_by(5).for_each(|second| _ = log.read(0, second, "rain=0"));
+    assert!(log.minutes(&[dry(1_700..2_000), vec![(500, 35.0)]].concat()).ends_with('!'));
     let story = log.minutes(&[dry(501..700), dry(2_000..2_062)].concat());
     assert_eq!(story.find('o'), Some(199 + 61), "the all-clear must wait for a window of new readings");
 }
@@ -368,11 +370,11 @@ fn fresh_rain_among_readings_that_are_forgotten_is_not_aged_by_a_history() {
 #[test]
 fn wild_timestamps_that_are_forgotten_keep_back_no_all_clear() {
     let mut log = Log::crowded(LEVEL);
-    for day in 10..40 {
+    for day in 20..50 {
         log.at_minute(day).minutes(&[(day * DAY_MINUTES, 1.0), (day, 1.0)]);
     }
-    log.live(0, &every_two_minutes(40..3_000, |_| 1.0));
-    for day in 10..40 {
+    log.live(0, &every_two_minutes(50..20_000, |_| 1.0));
+    for day in 20..50 {
         assert_eq!(log.live(0, &[(day * DAY_MINUTES + 5, 4.0), (day * DAY_MINUTES + 10, 1.0)]), "!o");
     }
 }
@@ -380,7 +382,7 @@ fn wild_timestamps_that_are_forgotten_keep_back_no_all_clear() {
 #[test]
 fn a_history_of_seventeen_floods_that_are_forgotten_raises_none_of_them_again() {
     let level = |at| if at < 170 && at % 10 == 0 { 4.0 } else { 1.0 };
-    let (mut log, history) = (Log::crowded(LEVEL), every_two_minutes(0..3_000, level));
+    let (mut log, history) = (Log::crowded(LEVEL), every_two_minutes(0..20_000, level));
     log.minutes(&history);
     assert!(!log.minutes(&history).contains('!'), "an old flood was raised again");
 }
