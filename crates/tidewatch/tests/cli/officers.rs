@@ -6,6 +6,7 @@ mod old_history;
 mod proofs;
 mod shift;
 
+use std::process::Command;
 use std::sync::mpsc;
 
 use axum::Router;
@@ -16,7 +17,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
 use crate::changes::{enact, pilot};
-use crate::harness::Site;
+use crate::harness::{Program, Site};
 
 /// A valley whose officers `ann` and `bob` have the ids 8 and 9.
 pub(crate) fn staffed() -> Site {
@@ -176,6 +177,27 @@ fn a_second_officer_sees_what_would_change_and_every_version_stays_readable() {
         (site.read("rules.toml"), first)
     );
     assert!(site.run("officer status", "").contains("version 2, signed by bob and ann"));
+}
+
+/// An approval that is sent then would take effect when the quorum returns, even days later.
+#[test]
+fn nothing_is_signed_if_the_quorum_goes_while_an_officer_reads_a_proposal() {
+    let mut site = staffed();
+    let proposal = &say(&site, "ann", "propose rules.toml --reason first")["index"];
+    let program = env!("CARGO_BIN_EXE_tidewatch");
+    let line =
+        format!("{program} officer approve {proposal} --key bob.key --roster roster.toml --timeout 20s");
+    let mut on_a_terminal = Command::new("script");
+    on_a_terminal.args(["-qec", &line, "/dev/null"]).current_dir(site.path("")).envs(site.machine());
+    let mut approval = Program::spawn(&mut on_a_terminal);
+    approval.wait_until_said("Type yes");
+    (2..4).for_each(|node| site.node(node).stop());
+    approval.type_line("yes");
+    approval.wait_until_said("nothing was signed");
+
+    (2..4).for_each(|node| site.start_node(node));
+    say(&site, "ann", "note back");
+    assert!(!site.run("officer log", "").contains("bob approves"));
 }
 
 #[test]

@@ -141,7 +141,8 @@ impl Draft {
             | Self::Propose { reasoned, .. }
             | Self::Correct(Correct { reasoned, .. }) => &reasoned.signer,
         };
-        signer.say(async |minutes, reader| self.statement(minutes, reader).await).await
+        let asks = matches!(self, Self::Approve { yes: false, .. });
+        signer.say(asks, async |minutes, reader| self.statement(minutes, reader).await).await
     }
 
     async fn statement(&self, minutes: &Minutes, reader: &Reader) -> anyhow::Result<Statement> {

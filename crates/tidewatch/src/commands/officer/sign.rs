@@ -38,9 +38,10 @@ pub(super) struct Signer {
 }
 
 impl Signer {
-    /// Signs what `draft` makes of the log so far, unless that would have no effect.
+    /// Signs what `draft` makes of the log so far, unless that would have no effect. It `asks` if it waits for the officer's answer.
     pub(super) async fn say(
         &self,
+        asks: bool,
         draft: impl AsyncFnOnce(&Minutes, &Reader) -> anyhow::Result<Statement>,
     ) -> anyhow::Result<()> {
         if let Some(path) = self.receipt.as_ref().filter(|path| path.exists()) {
@@ -53,16 +54,14 @@ impl Signer {
         );
         let secret = SensorSecret::from_seed(secret_file::read(&self.key)?);
         let reader = self.connect.reader(self.connect.roster()?, None)?.asking_those_that_answer().await;
-        let mut failure = None;
-        let Ok(minutes) = timeout(self.timeout, current(&reader, &mut failure)).await else {
-            let why = failure
-                .map_or("no quorum of nodes has shown the log's present end and time".into(), |it| {
-                    format!("the officers' statements cannot be read ({it})")
-                });
-            bail!("{why}, so nothing was signed: see `tidewatch status`");
-        };
-        let officer = find_officer(&minutes, &secret)?;
-        let entries = sign(&minutes, officer, &secret, &draft(&minutes, &reader).await?)?;
+        let mut minutes = self.minutes(&reader).await?;
+        find_officer(&minutes, &secret)?;
+        let statement = draft(&minutes, &reader).await?;
+        // The quorum may have gone meanwhile, and a statement that waits for its return takes effect however late that is.
+        if asks {
+            minutes = self.minutes(&reader).await?;
+        }
+        let entries = sign(&minutes, find_officer(&minutes, &secret)?, &secret, &statement)?;
         let receipts = self.save(&reader, &entries).await?;
         let index = receipts.last().expect("a statement has a sheet").index;
         let written = self.write(&receipts);
@@ -80,6 +79,18 @@ impl Signer {
             say(format!("It takes effect once another officer runs: tidewatch officer approve {index}"))?;
         }
         written
+    }
+
+    async fn minutes(&self, reader: &Reader) -> anyhow::Result<Minutes> {
+        let mut failure = None;
+        let Ok(minutes) = timeout(self.timeout, current(reader, &mut failure)).await else {
+            let why = failure
+                .map_or("no quorum of nodes has shown the log's present end and time".into(), |it| {
+                    format!("the officers' statements cannot be read ({it})")
+                });
+            bail!("{why}, so nothing was signed: see `tidewatch status`");
+        };
+        Ok(minutes)
     }
 
     async fn save(&self, reader: &Reader, entries: &[Entry]) -> anyhow::Result<Vec<Receipt>> {
