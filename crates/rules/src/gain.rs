@@ -25,6 +25,11 @@ impl Gain {
             return;
         }
         let Some(last) = self.newest.replace(*it).filter(|last| last.logged < it.logged) else { return };
+        // Nothing shows when in a silence the clock was set right, so it may have been at the very end.
+        if it.logged - last.logged > terms.limit_ms() {
+            let unseen_ms = (it.logged - last.logged - terms.period_ms.unwrap_or(0).max(LAG_MS)).max(0);
+            self.delays.iter_mut().for_each(|(until, _)| *until += unseen_ms);
+        }
         // A clock is behind in upload after upload. One that is late alone, or races through a backlog, was held up.
         let earlier = self.earlier.replace(last);
         if earlier.map_or(last.is_timely(), |earlier| last.keeps_pace_with(&earlier)) {

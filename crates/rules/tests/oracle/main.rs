@@ -167,8 +167,7 @@ fn no_outage_or_suspension_opens_a_gate_in_a_flood_or_hides_one() {
 
 /// A clock that was 29 s behind is set right in the last seconds of an outage, where no log time shows its delay.
 #[test]
-#[should_panic(expected = "clear in a flood")]
-fn known_issue_a_clock_that_steps_forward_as_an_outage_ends_cuts_no_window_short() {
+fn a_clock_that_steps_forward_as_an_outage_ends_cuts_no_window_short() {
     let (world, mut faults) = (World::new(7_015_783), Faults::default());
     follow(7_015_783, &world, watch(&world, &rosters(1)), &mut faults, &mut Tally::default());
     faults.assert_none();
