@@ -26,13 +26,24 @@ type standing struct {
 	rulesSince  int64
 	rules       string
 	waiting     []*statement
-	suspensions map[int]*statement // the last of each gauge, which may have run out
+	suspensions map[int]*statement    // the last of each gauge, which may have run out
+	lastWords   map[[2]int]*statement // by gauge and officer
 	corrections []*proof.Correction
 }
 
 func (s *standing) isSuspended(gauge int, logMs int64) bool {
 	last := s.suspensions[gauge]
 	return last != nil && logMs < last.loggedMs+1000**last.Seconds
+}
+
+// isResumable says whether some officer's last word on a gauge is a suspension whose time has not run out.
+func (s *standing) isResumable(gauge int, logMs int64) bool {
+	for key, last := range s.lastWords {
+		if key[0] == gauge && last.Act == "suspension" && logMs < last.loggedMs+1000**last.Seconds {
+			return true
+		}
+	}
+	return false
 }
 
 // minutes are all statements of the final log, worked out from docs/formats.md.
@@ -118,7 +129,10 @@ func (s *statement) takeEffect(roster *proof.Edition) {
 		} else {
 			s.corrections = append(slices.Clip(s.corrections), named.Correction)
 		}
-	case s.Act == "suspension" || s.Act == "resumption" && s.isSuspended(*s.Gauge, s.loggedMs):
+	case s.Act == "suspension" || s.Act == "resumption" && s.isResumable(*s.Gauge, s.loggedMs):
+		lastWords := map[[2]int]*statement{}
+		maps.Copy(lastWords, s.lastWords)
+		lastWords[[2]int{*s.Gauge, s.officer}], s.lastWords = s, lastWords
 		suspensions := map[int]*statement{}
 		maps.Copy(suspensions, s.suspensions)
 		suspensions[*s.Gauge] = kit.If(s.Act == "suspension", s, nil)

@@ -25,22 +25,26 @@ pub(crate) struct Agreement {
 struct Flood {
     since: i64,
     until: i64,
+    /// How soon its last high reading is likely to be followed.
+    step_ms: i64,
     vote: Vote,
     is_over: bool,
 }
 
 impl Agreement {
-    /// Takes a high reading, which speaks for one period.
-    pub(crate) fn rise(&mut self, sensor: SensorId, terms: Terms<'_>, date: i64, vote: &Vote) {
+    /// Takes a high reading, and the step to it from the gauge's last. It speaks for one period, or for such a step if there is none.
+    pub(crate) fn rise(&mut self, sensor: SensorId, terms: Terms<'_>, date: i64, step_ms: i64, vote: &Vote) {
+        let step_ms = step_ms.clamp(1, terms.period_ms.unwrap_or(terms.limit_ms()).max(1));
         let (floods, until) =
-            (self.floods.entry(sensor).or_default(), date + terms.period_ms.unwrap_or(0).max(1));
+            (self.floods.entry(sensor).or_default(), date + terms.period_ms.unwrap_or(step_ms));
         let is_near =
             |it: &&mut Flood| (it.since - terms.limit_ms()..it.until + terms.limit_ms()).contains(&date);
         if let Some(flood) = floods.last_mut().filter(|it| !it.is_over).filter(is_near) {
-            (flood.since, flood.until) = (flood.since.min(date), flood.until.max(until));
+            (flood.since, flood.until, flood.step_ms) =
+                (flood.since.min(date), flood.until.max(until), step_ms);
         } else {
             floods.drain(..floods.len().saturating_sub(FLOODS_MAX - 1));
-            floods.push(Flood { since: date, until, vote: vote.clone(), is_over: false });
+            floods.push(Flood { since: date, until, step_ms, vote: vote.clone(), is_over: false });
         }
     }
 
@@ -63,15 +67,27 @@ impl Agreement {
         self.floods.values_mut().for_each(|floods| floods.retain(|it| it.until > date));
     }
 
-    /// The gauges that have fallen since they were high at this date.
-    pub(crate) fn high_at(&self, date: i64) -> impl Iterator<Item = (SensorId, &Vote)> {
-        let all =
-            (self.told_until < date && date < self.over_until).then_some(&self.floods).into_iter().flatten();
-        all.filter_map(move |(sensor, floods)| {
-            Some((
-                *sensor,
-                &floods.iter().find(|it| it.is_over && (it.since..it.until).contains(&date))?.vote,
-            ))
-        })
+    /// The most gauges that have fallen since they were high together, at any date for which this one's high reading speaks.
+    pub(crate) fn high_with(&self, sensor: SensorId, date: i64) -> BTreeMap<SensorId, &Vote> {
+        if date <= self.told_until || self.over_until <= date {
+            return BTreeMap::new();
+        }
+        let speaks_ms = self.floods.get(&sensor).and_then(|it| it.last()).map_or(1, |it| it.step_ms);
+        let others = self.floods.iter().filter(|(id, _)| **id != sensor);
+        let near = others.flat_map(|(id, floods)| floods.iter().map(move |it| (*id, it)));
+        let near =
+            Vec::from_iter(near.filter(|(_, it)| {
+                it.is_over && it.since < date + speaks_ms && date.max(it.since) < it.until
+            }));
+        let steps = near.iter().flat_map(|(_, it)| [(it.since.max(date), 1), (it.until, -1)]);
+        let mut steps = Vec::from_iter(steps);
+        steps.sort_unstable();
+        let counts = steps.into_iter().scan(0, |count, (at, step)| {
+            *count += step;
+            Some((*count, at))
+        });
+        let peak = counts.max().map_or(date, |(_, at)| at);
+        let high = near.into_iter().filter(|(_, it)| (it.since..it.until).contains(&peak));
+        high.map(|(id, it)| (id, &it.vote)).collect()
     }
 }

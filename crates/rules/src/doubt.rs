@@ -10,6 +10,8 @@ use crate::rule::Terms;
 pub(crate) enum Doubt {
     Revoked,
     Suspended(LogTime),
+    /// One officer alone has ended another's suspension, which would have lasted until then.
+    CutShort(LogTime),
     NoTime,
     Ahead,
     Behind,
@@ -27,10 +29,12 @@ impl Doubt {
     pub(crate) fn explain(self, terms: Terms<'_>, is_slow: bool) -> String {
         let what = match self {
             Self::Revoked => return "is revoked".into(),
-            Self::Suspended(until) => {
-                // A later time has no form in RFC 3339.
-                let until = UNIX_EPOCH + Duration::from_secs(until.seconds().unwrap_or(0).min(1 << 37));
-                return format!("is suspended until {}", humantime::format_rfc3339_seconds(until));
+            Self::Suspended(until) => return format!("is suspended until {}", moment(until)),
+            Self::CutShort(until) => {
+                return format!(
+                    "was suspended until {}, and only one other officer has ended that: have a second run `tidewatch officer resume`",
+                    moment(until)
+                );
             }
             Self::NoTime => {
                 return "is not known to be alive until the log proves the time, which needs the nodes' clocks".into();
@@ -66,4 +70,11 @@ impl Doubt {
             }
         }
     }
+}
+
+fn moment(time: LogTime) -> humantime::Rfc3339Timestamp {
+    // A later time has no form in RFC 3339.
+    humantime::format_rfc3339_seconds(
+        UNIX_EPOCH + Duration::from_secs(time.seconds().unwrap_or(0).min(1 << 37)),
+    )
 }

@@ -63,8 +63,8 @@ impl Suspended {
 
     pub(crate) fn begin(&mut self, suspension: Suspension) {
         let all = self.all.entry(suspension.gauge).or_default();
-        all.drain(..all.len().saturating_sub(Book::SUSPENSIONS_MAX - 1));
         all.push(suspension);
+        Suspension::forget_oldest(all);
         self.held.remove(&suspension.gauge);
     }
 
@@ -75,6 +75,13 @@ impl Suspended {
     /// When a gauge's suspension ends, if it is under one.
     pub(crate) fn until(&self, gauge: SensorId, now: LogTime) -> Option<LogTime> {
         self.last(gauge).map(|it| it.until).filter(|until| now < *until)
+    }
+
+    /// The suspensions of a gauge that would still run, had one other officer not cut them short.
+    pub(crate) fn cut_short(&self, gauge: SensorId, now: LogTime) -> impl Iterator<Item = &Suspension> {
+        let all = self.all.get(&gauge).map_or(&[][..], Vec::as_slice);
+        let is_by_one = |place: &usize| all[place + 1..].windows(2).all(|it| it[0].officer == it[1].officer);
+        Suspension::standing(all, now).filter(is_by_one).map(|place| &all[place])
     }
 
     pub(crate) fn place(&self, record: Record<'_>) -> Place {
@@ -128,6 +135,7 @@ impl Suspended {
 
     /// Whether a gauge has been suspended since the readings with which it went high.
     pub(crate) fn voids(&self, gauge: SensorId, vote: &Vote) -> bool {
-        self.last(gauge).is_some_and(|it| vote.evidence.iter().all(|index| *index < it.index))
+        let last = self.all.get(&gauge).and_then(|all| all.iter().rfind(|it| !it.is_empty()));
+        last.is_some_and(|it| vote.evidence.iter().all(|index| *index < it.index))
     }
 }

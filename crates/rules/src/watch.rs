@@ -20,7 +20,7 @@ use crate::{Alert, Millionths, Moment, Record, Rule, Standing, Take, Vote};
 /// The most readings that an alert cites.
 pub const EVIDENCE_MAX: usize = 128;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 17);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 18);
 
 /// The three states of a gate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -168,6 +168,9 @@ impl Watch {
                 alerts.extend(self.pass(it.logged));
             }
             self.known.suspended.begin(it);
+            if it.is_empty() {
+                continue;
+            }
             self.known.fallen.remove(&it.gauge);
             self.known.agreement.forget(it.gauge);
             if self.rule.take == Take::Silence {
@@ -450,6 +453,7 @@ impl Watch {
     /// Lets a record show as much as its place allows.
     fn weigh(&mut self, at: Moment, record: Record<'_>, place: Place) -> Vec<Alert> {
         let sensor = record.sensor();
+        let front = self.rule.agree.and_then(|_| self.gauge(sensor)).map_or(0, Gauge::front);
         let shown = match place {
             _ if self.rule.take == Take::Silence => self.hear(sensor, at, record, place),
             Place::Outside => self.show(sensor, record),
@@ -470,7 +474,8 @@ impl Watch {
             let (agreement, date) = (&mut self.known.agreement, date(at.time_ms));
             match &shown {
                 Some(Shown::High(vote)) => {
-                    agreement.rise(sensor, self.rule.terms(sensor, at.index), date, vote)
+                    let step_ms = if front > 0 { date - front } else { 0 };
+                    agreement.rise(sensor, self.rule.terms(sensor, at.index), date, step_ms, vote);
                 }
                 Some(_) => agreement.fall(sensor, date),
                 None => {}
@@ -583,6 +588,11 @@ impl Watch {
         match (self.gauges.get(&sensor), self.known.heard.get(&sensor)) {
             _ if self.rule.enrolled.revoked.contains(&sensor) => Some(Doubt::Revoked),
             _ if let Some(until) = self.known.suspended.until(sensor, now) => Some(Doubt::Suspended(until)),
+            _ if let Some(it) =
+                self.known.suspended.cut_short(sensor, now).find(|it| self.rule.trusts(it)) =>
+            {
+                Some(Doubt::CutShort(it.until))
+            }
             (Some(gauge), _) => gauge.doubt(self.rule.terms(sensor, NEWEST), now),
             (_, Some(heard)) if heard.is_alive(&self.rule, sensor, now) => None,
             _ => Some(Doubt::Overdue),
@@ -631,7 +641,7 @@ impl Watch {
             && surplus.is_none()
             && is_after_end.unwrap_or(!self.known.raised.contains_key(&gauge))
         {
-            let fallen = self.known.agreement.high_at(date(at.time_ms));
+            let fallen = self.known.agreement.high_with(sensor, date(at.time_ms)).into_iter();
             earlier.extend(
                 fallen.filter(|(id, _)| !self.known.high.contains_key(id)).map(|(id, it)| (id, it.clone())),
             );

@@ -105,6 +105,30 @@ pub struct Suspension {
     pub until: LogTime,
 }
 
+impl Suspension {
+    /// The places, among one gauge's in the log's order, of each officer's last word that has not run out by its own terms.
+    pub fn standing(all: &[Self], now: LogTime) -> impl Iterator<Item = usize> {
+        let is_last = |place: usize| all[place + 1..].iter().all(|it| it.officer != all[place].officer);
+        (0..all.len()).filter(move |place| now < all[*place].until && is_last(*place))
+    }
+
+    /// Takes out those of one gauge that need not be remembered, and returns them. No officer can so push out what another has
+    /// said, or the statement that cut it short.
+    pub fn forget_oldest(all: &mut Vec<Self>) -> Vec<Self> {
+        let (surplus, now) =
+            (all.len().saturating_sub(Book::SUSPENSIONS_MAX), all.last().map(|it| it.logged));
+        let with_end = |place: usize| [all.get(place), all.iter().rfind(|it| it.since == all[place].since)];
+        let kept = Self::standing(all, now.unwrap_or_default()).flat_map(with_end).flatten();
+        let kept = Vec::from_iter(kept.map(|it| it.index));
+        all.extract_if(..surplus, |it| !kept.contains(&it.index)).collect()
+    }
+
+    /// Whether it puts no time out of use, as when an officer confirms a resumption.
+    pub fn is_empty(&self) -> bool {
+        self.since == self.until
+    }
+}
+
 impl Act {
     /// The text of the rules that it has put in force.
     pub fn rules(&self) -> Option<&str> {
@@ -235,21 +259,27 @@ impl Book {
                 return Ok(Effect::Withdraws(proposal.index));
             }
             Statement::Suspension { gauge, seconds, .. } => (gauge, seconds),
-            Statement::Resumption { gauge, .. } if self.suspension(gauge, logged).is_some() => (gauge, 0),
-            Statement::Resumption { .. } => return Err("that gauge was not suspended"),
+            Statement::Resumption { gauge, .. } => {
+                Suspension::standing(&self.suspensions_of(gauge), logged)
+                    .next()
+                    .ok_or("that gauge was not suspended")?;
+                (gauge, 0)
+            }
             Statement::Acknowledgement { .. } | Statement::Movement { .. } | Statement::Note { .. } => {
                 return Ok(Effect::Holds);
             }
         };
         let since = self.suspension(gauge, logged).map_or(logged, |it| it.since);
         let until = LogTime::saturating(logged.era(), logged.seconds().unwrap_or(0) + u64::from(seconds));
-        let oldest =
-            self.suspensions(0).rev().filter(|it| it.gauge == gauge).nth(Self::SUSPENSIONS_MAX - 1).copied();
-        if let Some(oldest) = oldest {
+        self.suspensions.insert(index, Suspension { gauge, officer, index, logged, since, until });
+        for oldest in Suspension::forget_oldest(&mut self.suspensions_of(gauge)) {
             self.suspensions.remove(&oldest.index);
         }
-        self.suspensions.insert(index, Suspension { gauge, officer, index, logged, since, until });
         Ok(Effect::Holds)
+    }
+
+    fn suspensions_of(&self, gauge: SensorId) -> Vec<Suspension> {
+        self.suspensions(0).filter(|it| it.gauge == gauge).copied().collect()
     }
 
     fn approve(

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewatch_proof::{Roster, SensorId};
+use tidewatch_proof::{Roster, SensorId, Suspension};
 
 use super::terms::{PATIENCE_MS, Terms};
 use crate::time::millis;
@@ -24,6 +24,8 @@ pub(crate) struct Enrolled {
     pub(crate) revoked: BTreeSet<SensorId>,
     /// Under a rule on silence, each gauge's revocations, in order.
     excuses: Vec<Excuse>,
+    /// For each officer, the index before which it signed with keys that are since revoked or replaced.
+    retired: BTreeMap<SensorId, u64>,
     epoch: u32,
     /// For each earlier roster, the index at which it ended and the number of its sensors.
     counts: Vec<(u64, usize)>,
@@ -81,6 +83,11 @@ impl Rule {
         own.filter_map(|it| it.times.as_ref())
     }
 
+    /// Whether the key that signed this is still in use.
+    pub(crate) fn trusts(&self, said: &Suspension) -> bool {
+        self.enrolled.retired.get(&said.officer).is_none_or(|end| *end <= said.index)
+    }
+
     pub(crate) fn follow(&mut self, roster: &Roster) {
         if self.enrolled.epoch >= roster.params().epoch {
             return;
@@ -103,6 +110,12 @@ impl Rule {
         self.enrolled.limit_ms_max = ids().map(|id| self.terms(id, NEWEST).limit_ms()).max().unwrap_or(0);
         self.enrolled.revoked =
             ids().filter(|id| roster.sensor(*id).is_some_and(|it| !it.is_active())).collect();
+        let retired = |id| {
+            let key = roster.sensor(id)?.active_key();
+            let others = roster.sensor_records(id).filter(|(_, it)| key.is_none() || it.active_key() != key);
+            Some((id, others.map(|(end, _)| end).max()?))
+        };
+        self.enrolled.retired = roster.officers().filter_map(retired).collect();
         if self.take == Take::Silence {
             let time_before = |index| {
                 let closing = &roster.transitions().find(|it| it.closing.size() == index)?.closing;

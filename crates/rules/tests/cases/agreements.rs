@@ -27,6 +27,26 @@ fn gauges_agree_on_a_flood_that_has_passed_if_its_dates_overlap() {
     assert_eq!(documents([11..13, 14..16, 17..19]), "");
 }
 
+/// Each reads every five minutes, and is high at one reading.
+#[test]
+fn slow_gauges_that_read_at_other_minutes_agree_in_either_order_of_their_backlogs() {
+    for (order, has_period) in [[0, 1], [1, 0]].into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        for (high, count) in [([20, 22], 2), ([20, 27], 0), ([20, 17], 2), ([20, 12], 0)] {
+            let mut log =
+                if has_period { Log::with_periods(3, 5, TWO_OF_THREE) } else { Log::new(TWO_OF_THREE) };
+            let mut alerts = log.append(log.time(60 * 40), &reading(2, 60 * 39, "level=1"));
+            for gauge in order {
+                for minute in (2 * u64::from(gauge)..40).step_by(5) {
+                    let level = if minute == high[gauge as usize] { "level=5" } else { "level=1" };
+                    alerts.extend(log.append(log.time(60 * 40), &reading(gauge, 60 * minute, level)));
+                }
+            }
+            alerts.extend(log.watch.pass(log.time(60 * 41)));
+            assert_eq!(alerts.len(), count, "{order:?} {has_period} {high:?}");
+        }
+    }
+}
+
 #[test]
 fn an_all_clear_is_void_if_another_gauge_had_risen_before_it() {
     assert_eq!(documents([5..16, 5..30, 12..30]), "!o");

@@ -51,8 +51,13 @@ impl Log {
 
     /// For a gauge whose period in the roster is so many minutes.
     pub(crate) fn with_period(minutes: u32, keys: &str) -> Self {
-        let valley =
-            Valley::with([1; 32], 4, 1, |file| file.sensors[0].period_s = (60 * minutes).try_into().ok());
+        Self::with_periods(1, minutes, keys)
+    }
+
+    pub(crate) fn with_periods(gauges: usize, minutes: u32, keys: &str) -> Self {
+        let valley = Valley::with([1; 32], 4, gauges, |file| {
+            file.sensors.iter_mut().for_each(|it| it.period_s = (60 * minutes).try_into().ok());
+        });
         Self::in_valley(&valley.expect("a sound valley"), keys)
     }
 

@@ -9,7 +9,7 @@ use tidewatch_rules::{Rules, Watch};
 
 use crate::log::{one_rule, reading};
 
-const OFFICER: SensorId = SensorId(3);
+const OFFICERS: [SensorId; 3] = [SensorId(3), SensorId(4), SensorId(5)];
 const ONE: &str = "gauges = { gauge-0 = 0 }; kind = 'level'; above = 3; clear = 2";
 const AGREED: &str = "kind = 'level'; above = 3; clear = 2; agree = 2";
 
@@ -25,9 +25,9 @@ struct Night {
 
 impl Night {
     fn new(keys: &str) -> Self {
-        let valley = Valley::with([1; 32], 4, 4, |file| {
+        let valley = Valley::with([1; 32], 4, 6, |file| {
             file.sensors.iter_mut().for_each(|it| it.period_s = 60.try_into().ok());
-            file.sensors[OFFICER.index()].officer = true;
+            OFFICERS.iter().for_each(|id| file.sensors[id.index()].officer = true);
         });
         let roster = valley.expect("a sound valley").roster;
         let watch =
@@ -54,6 +54,10 @@ impl Night {
 
     /// For so many minutes, where 0 ends a suspension.
     fn suspend(&mut self, gauge: u32, minutes: u32) -> Answer {
+        self.suspend_as(OFFICERS[0], gauge, minutes)
+    }
+
+    fn suspend_as(&mut self, officer: SensorId, gauge: u32, minutes: u32) -> Answer {
         let (gauge, reason) = (SensorId(gauge), "why".into());
         let statement = match minutes {
             0 => Statement::Resumption { gauge, reason },
@@ -61,7 +65,7 @@ impl Night {
         };
         let (bytes, time_ms) =
             (statement.to_bytes().expect("it fits"), self.now().unix_ms().expect("a time"));
-        let sheets = Sheet::cut(&bytes, OFFICER, self.book.last_number(OFFICER), time_ms);
+        let sheets = Sheet::cut(&bytes, officer, self.book.last_number(officer), time_ms);
         self.append(sheets.map(|it| Entry::new(&it, [0; 64]).expect("it fits")).collect());
         self.answer()
     }
@@ -240,13 +244,49 @@ fn a_gauge_that_reports_in_its_suspension_is_neither_silent_nor_heard_when_that_
     assert_eq!(night.documents, []);
 }
 
-/// The gauge was suspended for reading too low. Any one officer's key can end that.
+/// The gauge was suspended for reading too low. A thief resumes it or shortens that, once or until the book is full.
 #[test]
-#[should_panic(expected = "one key has opened the gate")]
-fn known_issue_one_key_cannot_put_a_gauge_that_reads_too_low_back_in_use() {
+fn one_key_cannot_open_a_gate_by_ending_another_officers_suspension() {
+    let [first, thief, third] = OFFICERS;
+    for (minutes, times, second) in [(0, 1, first), (1, 1, third), (0, 200, third), (1, 200, first)] {
+        let mut night = Night::new(ONE);
+        assert_eq!([night.suspend(0, 600), night.tick(&[0.0])], [Unknown; 2]);
+        for _ in 0..times {
+            assert_eq!([night.suspend_as(thief, 0, minutes), night.tick(&[0.0])], [Unknown; 2]);
+        }
+        assert_eq!([(); 3].map(|()| night.tick(&[0.0])), [Unknown; 3], "one key has opened the gate");
+        assert!(night.book.suspensions(0).count() <= Book::SUSPENSIONS_MAX + 2);
+
+        let mut newcomer = Watch::new(night.watches[0].rule().clone(), 0);
+        newcomer.heed(&night.book);
+        night.log.iter().for_each(|it| _ = it.run(&mut newcomer, 0));
+        assert!(newcomer.state(night.now()).why.unwrap().contains("only one other officer"));
+        assert_eq!(night.suspend_as(second, 0, 0), Clear);
+    }
+}
+
+#[test]
+fn a_gauge_that_another_officer_has_resumed_alerts_and_is_clear_once_the_time_is_up() {
     let mut night = Night::new(ONE);
-    assert_eq!([night.suspend(0, 60), night.tick(&[0.0]), night.suspend(0, 0)], [Unknown; 3]);
-    assert_ne!(night.tick(&[0.0]), Clear, "one key has opened the gate");
+    assert_eq!([night.suspend(0, 5), night.tick(&[]), night.suspend_as(OFFICERS[1], 0, 0)], [Unknown; 3]);
+    assert_eq!([(); 4].map(|()| night.tick(&[1.0])), [Unknown, Unknown, Unknown, Clear]);
+
+    assert_eq!([night.suspend(0, 60), night.tick(&[]), night.suspend_as(OFFICERS[1], 0, 0)], [Unknown; 3]);
+    assert_eq!([night.tick(&[5.0]), night.suspend(0, 0), night.tick(&[5.0])], [Alert; 3]);
+    assert_eq!(night.documents.len(), 1);
+}
+
+/// The valley is down for a minute, which is no leap that every follower sees. The clock is three minutes ahead.
+#[test]
+#[should_panic(expected = "the flood is hidden")]
+fn known_issue_a_suspension_that_ends_in_a_short_outage_hides_no_flood_under_a_fast_clock() {
+    let mut night = Night::new(ONE);
+    night.tick(&[1.0]);
+    night.suspend(0, 1);
+    night.report(0, night.minute + 4, 9.0);
+    night.minute += 1;
+    night.append(Vec::new());
+    assert_eq!(night.tick(&[]), Alert, "the flood is hidden");
 }
 
 /// Its log time is still that at which it was signed, and a book has no other.

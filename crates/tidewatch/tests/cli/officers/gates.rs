@@ -156,10 +156,12 @@ fn a_file_of_rules_heeds_the_suspension_of_an_officer_who_is_enrolled_later_thro
 
     enact(&site, "revoke ann");
     say(&site, "bob", "resume gauge-0 --reason back");
-    // The follower that began at the end cannot know that its first reading follows no gap.
-    _ = [(); 2].map(|()| site.submit(0, "level=1"));
-    expect(&site, &names, CLEAR, "");
+    site.submit(0, "level=1");
+    expect(&site, &["light", "whole"], CLEAR, "");
     expect_on_the_page(&site, 1, "clear");
+    // The follower that began at the end cannot know that its first reading follows no gap.
+    site.submit(0, "level=1");
+    expect(&site, &names, CLEAR, "");
     assert_eq!(documents(&site, "light", 2), documents(&site, "whole", 2));
 }
 
@@ -471,6 +473,27 @@ fn a_page_whose_file_lacks_a_rule_of_the_log_is_not_clear() {
     assert_eq!(doubted["rules"][0]["answer"], "unknown");
     site.write("own.toml", &site.read("next.toml"));
     expect_on_the_page(&site, 0, "alert");
+}
+
+#[test]
+fn a_gauge_that_another_officer_resumes_opens_no_gate_until_a_second_agrees_or_the_first_key_is_replaced() {
+    let site = staffed();
+    adopt(&site, &level(0, 3));
+    let _follower = follow(&site, "light", "--logged-rules");
+    site.write("new.toml", &site.run("keygen officer --key new.key --name ann", ""));
+    for is_rekeyed in [false, true] {
+        say(&site, "ann", "suspend gauge-0 --for 1h --reason stuck");
+        say(&site, "bob", "resume gauge-0 --reason thief");
+        site.submit(0, "level=1");
+        expect(&site, &["light"], UNKNOWN, "only one other officer");
+        if is_rekeyed {
+            enact(&site, "rekey new.toml");
+        } else {
+            say(&site, "ann", "resume gauge-0 --reason mended");
+        }
+        site.submit(0, "level=1");
+        expect(&site, &["light"], CLEAR, "");
+    }
 }
 
 #[test]
