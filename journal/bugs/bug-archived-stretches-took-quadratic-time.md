@@ -14,7 +14,7 @@ To keep all the stretch's entries instead would take up to 40 MB for a request, 
 
 ## The test
 
-`a_long_stretch_in_one_segment_is_read_from_the_archives_about_twice` counts the entries that the archives serve.
+`a_long_stretch_in_one_segment_is_read_from_the_archives_about_twice` counts the entries that the archives serve. For 8,250 readings `48088cfe` has them serve 65,528, and the test allows three times as many as there are.
 
 ## The cost
 

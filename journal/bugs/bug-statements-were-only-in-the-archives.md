@@ -26,8 +26,10 @@ A node holds all statements in memory, at about 250 bytes for each entry, and wr
 
 ## What is left
 
-A statement is lost for good if its segment is lost in every archive and no node has kept it. That takes a drop under an earlier release, or a private log whose nodes were all emptied or replaced after the loss, since its nodes have no login at each other. No officer can then sign, because the book cannot be proved.
+A statement is lost for good if its segment is lost in every archive and no node has kept it. That takes a drop under an earlier release, or a private log whose nodes were all emptied or replaced after the loss, since its nodes have no login at each other. No officer can then sign, because the book cannot be proved. `known_issue_officers_can_sign_though_a_statement_is_in_no_archive_and_on_no_node` shows it.
 
 ## A second cause, which the test found
 
 With the statements at hand, a new follower of the log's rules still raised no alert. Once it has its rules, a light follower opens a cursor for their gauges at a past index, and that needs the states at an earlier mark. Nodes keep those every 16,384 entries or more, so a node that holds fewer asked the archives. It now works out the states at its first mark from the snapshot at its floor. A floor that `48088cfe` has set has no such snapshot until the next drop.
+
+At first a node that lacked statements kept its clients waiting while it asked its peers. When all lacked them, each waited ten seconds for each of the others. A node now says that it lacks them before it asks a peer.
