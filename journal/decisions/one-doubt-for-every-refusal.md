@@ -49,7 +49,7 @@ A counter's own faults, such as a total that goes back, keep their own accountin
 
 - A gap takes a number, and each row in doubt takes two. One broken line early in a long file doubles that file's entries.
 - A sum is `unknown` for its window after any refusal, also of another kind, and also for a counter that is never reset. A line that cannot be read may be the first of a logger whose totals never will be.
-- A logger with a recurring bad line is `unknown` until it is declared. So is one whose downloads keep over 32 bad records, or that keeps one without a time in a pipe.
+- A logger with a recurring bad line is `unknown` until it is declared. So is one whose downloads keep over 32 bad records ([since raised to 1,024](../bugs/bug-old-bad-rows-keep-a-gauge-in-doubt.md)), or that keeps one without a time in a pipe.
 - Over forty existing tests had to be told of their new gaps.
 
 A file of 1,000,000 sound rows was read by release builds, three times each in turn, on four cores of a busy machine. The later build has this round's other changes to the spool too.

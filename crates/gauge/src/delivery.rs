@@ -63,6 +63,8 @@ pub(crate) struct Rows {
     pub(crate) has_waited: bool,
     /// Whether their input keeps them.
     pub(crate) are_of_file: bool,
+    /// Whether they are from the top of that file.
+    pub(crate) begins_file: bool,
     /// About how many rows that file has behind them, and 0 only at its end.
     pub(crate) to_come: u64,
     /// Whether they are the last of a file or pipe that is read to its end, or are a broker's message.

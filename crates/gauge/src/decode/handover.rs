@@ -1,13 +1,14 @@
 //! A counter belongs to its gauge, whichever input brings its totals. So each input takes it over from the last.
 //!
 //! **An instrument has one fingerprint:** all that chooses it, and all by which the input names it. A counter begins anew
-//! when any of that changes, whichever names the owner has declared.
+//! when any of that changes, whichever names the owner has declared. Only the listed topics of one series may take turns.
 
 use tidewatch_proof::Kind;
 
 use super::name::{self, Name};
 use super::row_path::RowPath;
 use super::state::State;
+use super::station::has_series;
 use super::{Decoder, Pass, digest};
 use crate::encode;
 
@@ -21,9 +22,13 @@ impl Pass<'_> {
         if time_ms.zip(counters.get(&kind)).is_some_and(|(time_ms, it)| time_ms <= it.last_ms()) {
             return;
         }
+        let station = &self.declaration.station;
         let serial =
             (added.toa5_serial != 0).then(|| (name::key(name::TOA5_SERIAL, kind), added.toa5_serial));
-        for (key, own) in names.iter().filter(|it| it.is_sure).map(|it| it.hashes(kind)).chain(serial) {
+        // The owner has listed the topics by which one series comes.
+        let is_route = |it: &Name| it.label == name::TOPIC && has_series(names) && station.has(&it.text);
+        let own = names.iter().filter(|it| it.is_sure && !is_route(it));
+        for (key, own) in own.map(|it| it.hashes(kind)).chain(serial) {
             match added.counted_by.iter().position(|it| it.0 == key) {
                 Some(at) if std::mem::replace(&mut added.counted_by[at].1, own) != own => {
                     _ = counters.remove(&kind)

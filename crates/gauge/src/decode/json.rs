@@ -152,6 +152,9 @@ fn cells(
     } else {
         declared_cells(declaration, &name.into(), &row, around, heads)?
     };
+    if cells.iter().flatten().all(|cell| cell.role.kind().is_none()) && sent_again::has_no_payload(&row) {
+        return Ok(Default::default());
+    }
     let has_frames = pass.has_amounts() || declaration.conditions.iter().any(|it| it.test == Test::Frame);
     pass.frame = (cells.len() == 1 && has_frames).then(|| sent_again::in_json(&row)).flatten();
     Ok((cells, names))

@@ -26,6 +26,13 @@ const PLACES: [&str; 4] = ["station", "stations", "site", "device"];
 const THINGS: [&str; 7] = ["dev", "gauge", "gage", "location", "logger", "sensor", "serial"];
 /// Other names are unique only within what these fields name.
 const SCOPES: [&str; 3] = ["applicationid", "appid", "tenantid"];
+/// Loggers write these beside their values, and no station is called so.
+const STATES: [&[&str]; 4] = [
+    &["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"],
+    &["mon", "tue", "wed", "thu", "fri", "sat", "sun"],
+    &["nne", "ene", "ese", "sse", "ssw", "wsw", "wnw", "nnw"],
+    &["rising", "falling", "steady", "stable"],
+];
 const TAGS: [&str; 9] = ["id", "no", "nr", "number", "code", "name", "eui", "reference", "serial"];
 
 /// What an input calls its station.
@@ -51,13 +58,14 @@ impl Name {
         })
     }
 
-    /// `None` for a flag of a letter or two, a unit, a date or an amount.
+    /// `None` for a flag of a letter or two, a unit, a date, an amount or a usual state.
     pub(super) fn possible(label: u32, text: &str) -> Option<Self> {
         let is_number = || text.trim_start_matches('-').bytes().all(|it| b"0123456789.,".contains(&it));
         let is_tag = || prose::is_whole(text) || prose::is_code(text);
         let is_name = text.len() > 2
             && if is_number() { is_tag() } else { Unit::named(text).is_none() && !is_nan(text) }
-            && prose::has_name(text);
+            && prose::has_name(text)
+            && !is_state(text);
         is_name.then(|| Self { label, text: text.into(), is_sure: false, is_scope: false })
     }
 
@@ -105,6 +113,10 @@ pub(super) fn is_naming(field: &str) -> bool {
     let is_tagged = |word: &[u8]| field.strip_prefix(word).or(field.strip_suffix(word)).is_some_and(is_tag);
     PLACES.iter().chain(&SCOPES).any(|word| word.as_bytes() == field)
         || PLACES.iter().chain(&THINGS).any(|word| is_tagged(word.as_bytes()))
+}
+
+fn is_state(word: &str) -> bool {
+    STATES.iter().copied().flatten().any(|it| it.eq_ignore_ascii_case(word))
 }
 
 fn is_scope(field: &str) -> bool {

@@ -192,7 +192,7 @@ fn timestamp(ms: u64) -> Timestamp {
 }
 
 /// Without one, it holds no value.
-fn has_digit(bytes: &[u8]) -> bool {
+pub(super) fn has_digit(bytes: &[u8]) -> bool {
     bytes.iter().any(u8::is_ascii_digit)
 }
 

@@ -10,6 +10,7 @@ use super::field::ONE_OF_A_KIND;
 use super::field::Role;
 use super::name::{Name, SERIES};
 use super::number::{is_nan, not_a_number, number, ungrouped, with_point};
+use super::outcome::has_digit;
 use super::sent_again::{OUT_OF_TURN, Sending, with_session};
 use super::station::Signs;
 use super::time::offset_in;
@@ -259,8 +260,10 @@ impl Pass<'_> {
         let no_number = || Fault::Number(not_a_number(&cell.text));
         let raw = Measurement::from_decimal(kind, &text).map_err(|_| no_number())?;
         self.check_station(kind, &row.names, signs).map_err(Fault::Instrument)?;
-        let is_code = (raw.is_failure_code() || rule.is_at_end_of_type(kind, &text))
-            && !self.declaration.is_genuine(kind, &text);
+        let is_genuine = |text: &str| self.declaration.is_genuine(kind, text);
+        // A value that truly passes through the end of a type is of a wider one.
+        let is_at_end = rule.end_of_type(kind, &text).is_some_and(|end| !is_genuine(&end.to_string()));
+        let is_code = (raw.is_failure_code() || is_at_end) && !is_genuine(&text);
         // A counter passes through every number, and is judged by its last.
         if is_code && !(rule.counter && raw.value > 0) {
             return Err(Fault::Number(failure_code(raw)));
@@ -338,6 +341,15 @@ impl Pass<'_> {
             && self.decoded.set_aside.iter().any(is_ours)
         {
             self.decoded.lose(kind, None, Missing::Value);
+        }
+        // No row will come under a message's header to be refused, so that may have been the row.
+        let (bytes, decoded) = (self.record.bytes, &mut self.decoded);
+        if self.record.topic.is_some()
+            && decoded.rows.is_empty()
+            && decoded.set_aside.last().is_some_and(|it| matches!(it.why, BadInput::Header(_)))
+            && has_digit(bytes)
+        {
+            decoded.doubt(None, Refusal::of(None, false, &[bytes]));
         }
         self.decoded
     }

@@ -181,6 +181,14 @@ pub(super) fn in_json(row: &Value) -> Option<String> {
     Some(format!("{number} @{}", member(row, &SESSIONS, 0).unwrap_or_default()))
 }
 
+/// Whether it is a LoRaWAN uplink on port 0, which carries only the network's own commands.
+pub(super) fn has_no_payload(row: &Value) -> bool {
+    match row.get("uplink_message").and_then(Value::as_object) {
+        Some(uplink) => !uplink.keys().any(|key| key == "f_port" || key.ends_with("_payload")),
+        None => row.get("fCnt").is_some() && row.get("fPort").is_some_and(|port| port == 0),
+    }
+}
+
 /// A declared frame number with the session of the one that was `found`.
 pub(super) fn with_session(number: String, found: Option<&str>) -> String {
     match found.and_then(|it| it.split_once(" @")).filter(|it| !it.1.is_empty()) {

@@ -116,6 +116,6 @@ impl Pass<'_> {
     }
 }
 
-fn has_series(names: &[Name]) -> bool {
+pub(super) fn has_series(names: &[Name]) -> bool {
     names.iter().any(|name| name.label == SERIES)
 }

@@ -138,23 +138,19 @@ impl ValueRule {
         Err(format!("the input has it in {}, not {}: declare {fix}", quoted(stated), expected.name()))
     }
 
-    /// Whether a number is at an end of the range of 16, 24 or 32 bits, where sensors keep their codes for no value.
+    /// The greatest number of 16, 24 or 32 bits, with this one's sign, if this is so near that sensors keep it as a code for
+    /// no value.
     ///
     /// For a sensor that looks down, each would mean low water. So its codes count too once a decoder has made metres of them.
-    pub(super) fn is_at_end_of_type(&self, kind: Kind, text: &str) -> bool {
-        let Some(value) = number(text).filter(|it| it.is_sign_negative() || kind.name().is_some()) else {
-            return false;
-        };
+    pub(super) fn end_of_type(&self, kind: Kind, text: &str) -> Option<i128> {
+        let value = number(text).filter(|it| it.is_sign_negative() || kind.name().is_some())?.normalize();
         let looks_down = self.scale.is_some_and(|scale| scale.0.is_sign_negative());
-        let value = value.abs().normalize();
-        let is_end = |digits: i128| {
-            [16, 24, 32].into_iter().any(|bits| {
-                let (unsigned, signed) = (1 << bits, 1 << (bits - 1));
-                (unsigned - 2 * CODES_AT_END..unsigned).contains(&digits)
-                    || (signed - CODES_AT_END..=signed).contains(&digits)
-            })
-        };
-        (value.scale() == 0 || looks_down) && is_end(value.mantissa())
+        let digits = Some(value.mantissa()).filter(|_| value.scale() == 0 || looks_down)?;
+        let codes = [16, 24, 32].into_iter().flat_map(|bits| {
+            let (unsigned, signed) = (1 << bits, 1 << (bits - 1));
+            [(unsigned - 2 * CODES_AT_END..unsigned, unsigned), (signed - CODES_AT_END..signed + 1, signed)]
+        });
+        codes.filter(|it| it.0.contains(&digits.abs())).map(|it| (it.1 - 1) * digits.signum()).next()
     }
 
     /// Whether a value is signed with the very digits that it came with.

@@ -93,7 +93,8 @@ impl OpenFile {
 
     /// Reads the next whole records.
     pub(super) fn next(&mut self, lines: &mut Lines) -> io::Result<Next> {
-        let (mut rows, mut wanted) = (Rows::of_file(), READ_BYTES);
+        let mut rows = Rows { begins_file: self.place.position == 0, ..Rows::of_file() };
+        let mut wanted = READ_BYTES;
         loop {
             let mut bytes = read_at(&self.file, self.place.position, wanted)?;
             bytes.truncate((self.end - self.place.position).min(wanted as u64) as usize);

@@ -20,7 +20,7 @@ pub(super) struct Divided {
 
 impl Live {
     pub(super) fn divide(&self, rows: Rows, now_ms: u64) -> Divided {
-        let part = || Rows { to_come: rows.to_come, ..Rows::of_file() };
+        let part = || Rows { to_come: rows.to_come, begins_file: rows.begins_file, ..Rows::of_file() };
         let (mut parts, mut counted) = ([part(), part()], None);
         // What is lost with no date may be of the present if any row beside it is.
         let has_present = rows.rows.iter().any(|row| self.is_present(row, now_ms));

@@ -18,8 +18,10 @@ use tidewatch_proof::Kind;
 use crate::decode::{Refusal, Row};
 use crate::delivery::Rows;
 
-/// So many refused records are known when a download has them again.
-const KNOWN_MAX: usize = 32;
+/// The first number of refused records are always known if they come again, and the second while downloads keep having some.
+const KNOWN: (usize, usize) = (32, 1024);
+/// After so many readings of an input without a known one, the others give their room in the head back.
+const IDLE_MAX: u8 = 16;
 /// A logger's dates run no faster than so many times the gauge's clock. Those of an export run far faster.
 const PACE_MAX: u64 = 4;
 
@@ -31,6 +33,11 @@ pub(super) struct Doubt {
     known: VecDeque<u32>,
     /// The newest date of the last message that had a new row.
     last_ms: u64,
+    /// How many readings have ended since a known record came, or since the oldest were forgotten.
+    idle: u8,
+    /// How many of those digests, from the oldest on, may yet stand for a line of the file that is being read. Each stands for
+    /// one, and none for a line that is added behind the file's new rows.
+    unmatched: u16,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,18 +64,27 @@ pub(super) struct Scene {
     /// The latest date among its rows.
     newest_ms: u64,
     is_of_file: bool,
+    /// Whether it has what stands behind its input's last newline, which each run reads again.
+    ends_input: bool,
 }
 
 impl Scene {
     pub(super) fn of(rows: &Rows, now_ms: u64) -> Self {
         let newest_ms = rows.rows.iter().map(|row| row.sample.time_ms).max().unwrap_or(0);
-        Self { now_ms, newest_ms, is_of_file: rows.are_of_file }
+        Self { now_ms, newest_ms, is_of_file: rows.are_of_file, ends_input: rows.ends_input }
     }
 }
 
 impl Doubt {
     pub(super) fn is_open(&self) -> bool {
         !self.open.is_empty()
+    }
+
+    /// Takes the beginning of a message.
+    pub(super) fn enter(&mut self, rows: &Rows) {
+        if rows.begins_file {
+            self.unmatched = self.known.len() as u16;
+        }
     }
 
     /// Takes a refused record and its date, behind rows that are dated up to `stored_ms`. It tells whether that needs a gap.
@@ -80,13 +96,27 @@ impl Doubt {
     ) -> bool {
         // Without a date, a stream's equal records may be new ones.
         if let Some(digest) = refusal.digest.filter(|_| date_ms.is_some() || scene.is_of_file) {
-            if self.known.contains(&digest) {
+            let place = self.known.iter().position(|&it| it == digest);
+            let unmatched = place.filter(|&at| at < self.unmatched.into());
+            if let Some(at) = unmatched {
+                self.known.remove(at);
+                self.known.push_back(digest);
+                self.unmatched -= 1;
+            }
+            if unmatched.is_some() || place.is_some() && (date_ms.is_some() || scene.ends_input) {
+                self.idle = 0;
                 return false;
             }
             self.known.push_back(digest);
-            self.known.drain(..self.known.len().saturating_sub(KNOWN_MAX));
+            self.keep_known(KNOWN.1);
         }
         self.begin(refusal.kind, date_ms.filter(|_| refusal.is_own && date_ms >= stored_ms), scene)
+    }
+
+    fn keep_known(&mut self, count: usize) {
+        let excess = self.known.len().saturating_sub(count);
+        self.known.drain(..excess);
+        self.unmatched = self.unmatched.saturating_sub(excess as u16);
     }
 
     /// Takes a row that may be another station's, whether it is signed or not.
@@ -130,6 +160,14 @@ impl Doubt {
             self.last_ms = scene.newest_ms;
         }
         let is_at_rest = rows.to_come == 0 && !(rows.rows.is_empty() && rows.losses.is_empty());
+        if is_at_rest && has_new {
+            self.unmatched = 0;
+        }
+        self.idle += u8::from(is_at_rest && self.known.len() > KNOWN.0);
+        if self.idle >= IDLE_MAX {
+            self.idle = 0;
+            self.keep_known(KNOWN.0);
+        }
         for since in self.open.values_mut() {
             since.input = match since.input {
                 _ if rows.ends_input => Input::Whole,

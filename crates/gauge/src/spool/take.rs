@@ -117,6 +117,7 @@ impl Spool {
         let (scene, newest) = (Scene::of(rows, batch.now_ms), batch.newest);
         // A file that is read again may begin with forgotten rows. One that ends in such a row may have a reset clock.
         let mut unsure = None;
+        next.hot.doubt.enter(rows);
         for item in rows.with_losses() {
             // A gap among old records would put the present in doubt, so none is held against the rain before it.
             let rain = if rows.are_imported { &mut Rain::default() } else { &mut next.hot.rain };

@@ -169,3 +169,62 @@ fn a_number_at_an_end_of_its_type_is_a_failure_code() {
         assert!(signs(up, metres) && !signs(down, metres), "{metres}");
     }
 }
+
+/// Whether a gap and doubt follow this message.
+fn is_doubted(keys: &str, message: &str) -> bool {
+    let record = Record { topic: Some("weir"), ..Record::line(message.as_bytes(), NOW_MS) };
+    let losses = Decoder::new(declared(keys), &[]).decode(record).losses;
+    losses.iter().any(|lost| matches!(lost.what, Missing::Refused(_)))
+}
+
+#[test]
+fn a_message_whose_value_passes_for_a_header_is_followed_by_doubt() {
+    assert!(["level:4.0", "H4.00", "Stage 4.0 m"].iter().all(|it| is_doubted("", it)));
+    assert!(!["online", "level,battery", "level=4"].iter().any(|it| is_doubted("", it)));
+}
+
+#[test]
+fn a_lorawan_uplink_is_followed_by_doubt_only_if_it_has_a_payload_that_is_not_read() {
+    let things = include_str!("../../../../../examples/loggers/things-stack.toml");
+    let chirp = include_str!("../../../../../examples/loggers/chirpstack.toml");
+    let of_things = r#"{"received_at":"T","uplink_message":{"session_key_id":"a","f_cnt":7MORE}}"#;
+    let of_chirp = r#"{"time":"T","devAddr":"a","fCnt":7MORE}"#;
+    for (keys, uplink, more, expected) in [
+        (things, of_things, "", false),
+        (things, of_things, r#","f_port":2,"frm_payload":"DyM=""#, true),
+        (things, of_things, r#","decoded_payload":{"range":4}"#, true),
+        (chirp, of_chirp, r#","fPort":0,"data":"""#, false),
+        (chirp, of_chirp, r#","fPort":2,"data":"DyM=""#, true),
+        (chirp, of_chirp, r#","payload":"DyM=""#, true),
+    ] {
+        let uplink = uplink.replace("MORE", more).replace("\"T\"", "\"2027-01-15T08:00:00Z\"");
+        assert_eq!(is_doubted(keys, &uplink), expected, "{uplink}");
+    }
+}
+
+#[test]
+fn a_counter_goes_on_under_the_listed_topics_of_one_series() {
+    let keys = "format = 'json'\ntime.format = 'arrival'\nrain = { from = 'r', counter = true }\nstation = ['a/up', 'b/up']";
+    let totals = [10, 11, 13].map(|total| format!(r#"{{"id":7,"r":{total}}}"#));
+    let messages = [0, 1, 2].map(|nth| ("+/up", ["a/up", "b/up"][nth % 2], &*totals[nth]));
+    assert_eq!(listen(&format!("{keys}\nseries = 'id'"), &messages).rain, ["1", "2"]);
+    // Here only the topic tells one logger from another.
+    assert_eq!(listen(keys, &messages).values(), "");
+}
+
+#[test]
+fn a_value_that_truly_reaches_the_end_of_a_type_has_no_codes_beside_that() {
+    let signed = |genuine: &str| {
+        let keys = format!("columns = 'flow'\nflow.unit = 'l/s'\ngenuine = {genuine}");
+        read(&keys, "32760\n65530\n").values()
+    };
+    assert_eq!(["[32767, 65535]", "65535", "999"].map(signed), ["flow=32.76 flow=65.53", "flow=65.53", ""]);
+}
+
+#[test]
+fn a_weekday_a_wind_or_a_trend_names_no_station() {
+    for [one, other] in [["Saturday", "Sunday"], ["NNE", "SSW"], ["Steady", "rising"]] {
+        let rows = format!("t,h,x\n1799990000,1,{one}\n1799990900,2,{other}\n");
+        assert_eq!(read("time.from = 't'\nlevel.from = 'h'", rows).values(), "level=1 level=2");
+    }
+}

@@ -127,3 +127,65 @@ fn a_power_cuts_zeros_among_rain_leave_one_gap_however_often_they_are_read() {
         assert_eq!(rig.rain(), "1 2 gap 7");
     }
 }
+
+/// How many gaps each of four downloads has. They move on by a row, and all have so many old rows that are `bad`.
+fn gaps_in_downloads(bad: &str, count: usize, is_piped: bool) -> Vec<usize> {
+    let mut rig = Rig::new();
+    let row = |nth: usize| {
+        let pattern = if (5..5 + count).contains(&nth) { bad } else { "T,1" };
+        pattern.replace('T', &(1_700_000_000 + nth).to_string()) + "\n"
+    };
+    let download = |first: usize| {
+        let text = format!("time,level\n{}", String::from_iter((first..first + count + 9).map(row)));
+        if is_piped {
+            rig.pipe(&text);
+        } else {
+            rig.write("rows", &text);
+            rig.read(false);
+        }
+        rig.heights().matches("gap").count()
+    };
+    (0..4).map(download).collect()
+}
+
+#[test]
+fn hundreds_of_old_bad_rows_that_each_download_has_again_leave_no_further_gap() {
+    assert_eq!(gaps_in_downloads("T,-9999", 300, false), [1, 0, 0, 0]);
+    assert_eq!(gaps_in_downloads("T,-9999", 100, true), [1, 0, 0, 0]);
+    assert_eq!(gaps_in_downloads("T?,1", 300, false)[1..], [0; 3]);
+}
+
+#[test]
+#[should_panic(expected = "the gauge stays in doubt")]
+fn known_issue_downloads_with_over_1024_old_bad_rows_leave_no_further_gap() {
+    assert_eq!(gaps_in_downloads("T,-9999", 1_100, false)[3], 0, "the gauge stays in doubt");
+}
+
+#[test]
+fn a_bad_line_that_a_logger_adds_again_has_another_gap() {
+    for is_growing in [false, true] {
+        let mut rig = Rig::new();
+        for text in ["time,level\n@1,1\nERR 12\n", "@2,2\n", "@3,3\n", "ERR 12\n"] {
+            rig.append("rows", text);
+            rig.read(is_growing);
+        }
+        assert_eq!(rig.heights(), "1 gap 2 3 gap");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the second line passes for the first")]
+fn known_issue_a_bad_line_that_equals_one_of_another_download_has_a_gap() {
+    let mut rig = Rig::new();
+    for text in ["@1,1\nERR 12\n", "@2,2\n", "@3,3\nERR 12\n"] {
+        rig.write("rows", &format!("time,level\n{text}"));
+        rig.read(false);
+    }
+    assert_eq!(rig.heights(), "1 gap 2 3 gap", "the second line passes for the first");
+}
+
+#[test]
+#[should_panic(expected = "a value is skipped with no gap")]
+fn known_issue_a_value_that_passes_for_the_header_of_an_empty_table_leaves_a_gap() {
+    assert_eq!(stored("", &["level=1", "level:4.0"]), "level=1 gap", "a value is skipped with no gap");
+}

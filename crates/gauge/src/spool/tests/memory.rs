@@ -184,3 +184,13 @@ fn known_issue_a_clock_that_is_reset_again_to_forgotten_dates_has_its_rows_refus
     give(&mut spool, message([flood])).unwrap();
     assert!(times(&mut spool).len() == 1, "a true row is refused");
 }
+
+#[test]
+#[should_panic(expected = "the corrections pass for repeats")]
+fn known_issue_a_loggers_new_datum_corrects_the_rows_that_an_earlier_release_stored() {
+    let (mut spool, declaration) = (open(&MemoryDisk::new()), Declaration::default());
+    download(&mut spool, &declaration, &[(1, 1), (2, 2), (3, 3)]);
+    spool.convert_by(declaration.conversion());
+    let corrected = download(&mut spool, &declaration, &[(1, 4), (2, 5), (3, 6)]);
+    assert_eq!(corrected, [1, 2, 3], "the corrections pass for repeats");
+}
