@@ -692,3 +692,18 @@ fn an_archive_that_has_not_reached_a_change_of_nodes_restores_what_it_has() {
     guided.restore();
     assert_eq!(guided.site.get(0, &format!("/v1/receipts/{}", kept["index"]))["entry"], kept["entry"]);
 }
+
+#[test]
+#[should_panic(expected = "a saved reading is lost")]
+fn known_issue_a_restore_from_an_archive_alone_keeps_what_was_saved_after_its_last_copy() {
+    let mut guided = Guided::new(pilot());
+    let site = &mut guided.site;
+    site.submit(1, "level=1");
+    site.run("archive copy --once north", "");
+    let saved = site.submit(1, "level=2");
+    (0..4).for_each(|node| site.node(node).stop());
+    guided.restore();
+    guided.site.submit(2, "level=3");
+    let last = guided.site.get(0, "/v1/sensors/1");
+    assert_eq!(last["receipt"]["entry"], saved["entry"], "a saved reading is lost");
+}

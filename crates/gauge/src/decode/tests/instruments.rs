@@ -228,3 +228,10 @@ fn a_weekday_a_wind_or_a_trend_names_no_station() {
         assert_eq!(read("time.from = 't'\nlevel.from = 'h'", rows).values(), "level=1 level=2");
     }
 }
+
+#[test]
+#[should_panic(expected = "the namesake is signed")]
+fn known_issue_a_namesake_of_another_application_that_speaks_first_is_not_taken_for_the_gauge() {
+    let messages = [("+/ford", "bench/ford", r#"{"h":1}"#), ("+/ford", "river/ford", r#"{"h":4}"#)];
+    assert_ne!(listen(UPLINKS, &messages).values(), "level=1", "the namesake is signed");
+}

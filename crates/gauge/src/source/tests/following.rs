@@ -406,3 +406,17 @@ fn a_long_file_whose_header_has_changed_is_read_in_its_order() {
     let stored = rig.take_a_few_steps(&mut follower);
     assert!(stored.starts_with("flow=1 flow=2 ") && !stored.contains("rain"), "{stored}");
 }
+
+#[test]
+#[should_panic(expected = "lost with no gap")]
+fn known_issue_rows_that_are_rotated_into_a_compressed_file_unread_are_logged_or_leave_a_gap() {
+    let mut rig = Rig::new();
+    rig.write("rows", &dated([1]));
+    rig.read(true);
+    rig.append("rows", &dated([2]));
+    rig.rotate(false);
+    assert!(std::process::Command::new("gzip").arg(rig.path("rows.1")).status().unwrap().success());
+    rig.append("rows", &dated([3]));
+    rig.read(true);
+    assert_ne!(rig.heights(), "1 3", "a row is lost with no gap");
+}

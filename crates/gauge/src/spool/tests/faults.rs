@@ -348,3 +348,17 @@ fn any_page_that_both_files_fail_to_read_for_a_while_costs_no_row() {
         assert!(world.finish().into_iter().eq(0..world.position()), "{case:?}");
     });
 }
+
+#[test]
+#[should_panic(expected = "rows are lost")]
+fn known_issue_a_page_that_is_lost_in_all_its_copies_costs_no_row() {
+    at_each_page(0..1, |mut world, bytes, case| {
+        lose_third_copies(&world.disk);
+        FILES.iter().for_each(|name| world.disk.flip(name, bytes.start + 20));
+        world.restart().unwrap();
+        if !(world.spool.counts().is_new && world.is_loss_named) {
+            let values = world.finish();
+            assert!(values.into_iter().eq(0..world.position()), "{case:?}: rows are lost");
+        }
+    });
+}

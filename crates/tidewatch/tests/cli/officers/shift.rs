@@ -131,3 +131,14 @@ fn the_identifier_of_a_later_high_reading_is_not_taken_for_an_alerts() {
     assert!(!output.status.success(), "it was taken for an alert");
     say(&site, "ann", &format!("ack tidewatch-{valley}-{first}-r"));
 }
+
+#[test]
+#[should_panic(expected = "it was taken for an alert")]
+fn known_issue_the_identifier_of_a_calm_reading_is_not_taken_for_an_alert_of_a_rise() {
+    let site = staffed();
+    adopt(&site, &format!("{}; take = 'rise'; window = '15m'", level(0, 3)));
+    let calm = &site.submit(0, "level=1")["index"];
+    let valley = hex::encode(&site.valley.roster.params().network[..4]);
+    let output = site.output(&format!("officer ack tidewatch-{valley}-{calm}-r --key ann.key"), "");
+    assert!(!output.status.success(), "it was taken for an alert");
+}
