@@ -495,6 +495,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 
 ## Found in `48088cfe`
 
+- [A clock that was set forward as an outage ended gave `clear` in a flood](bug-a-clock-set-forward-in-an-outage.md)
 - [A container that was put back passed for a restart](bug-a-container-that-is-put-back-passes-for-a-restart.md)
 - [A node that slept while its peers got new addresses was found only after minutes](bug-a-node-that-slept-through-a-renumbering.md)
 - [A node that talked and cast no votes stopped a valley behind a thin backhaul](bug-a-node-that-talks-and-does-not-vote-stops-a-thin-valley.md)
@@ -504,6 +505,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [One rule's alert waited behind 4,000 documents of another](bug-alert-behind-4000-documents.md)
 - [After an outage, a standing flood's only document had expired before it was sent](bug-alert-expired-before-it-was-sent.md)
 - [Amazon S3 would refuse every write](bug-amazon-refuses-unsigned-checksums.md)
+- [An approval was signed after the quorum had gone, and took effect days later](bug-an-approval-without-a-quorum.md)
 - [A node read an archived stretch again for each 1,024 entries](bug-archived-stretches-took-quadratic-time.md)
 - [Gauges whose backlogs were logged in turn never agreed](bug-backlogs-in-turn-never-agree.md)
 - [The page left out a span's last reading, forgot the chosen kind, and called a revoked gauge under its level](bug-charts-ends-kinds-and-margins.md)
@@ -552,6 +554,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [An old offer hid a disk, and `accept-move` took a copy without its log](bug-old-offers-and-short-copies-passed.md)
 - [One bad byte cost a fleet all that its broker had kept](bug-one-bad-byte-costs-a-fleet-its-queue.md)
 - [One body that a receiver failed on held up all alerts for good](bug-one-body-blocks-a-webhook.md)
+- [One key could end another officer's suspension, and so open a gate](bug-one-key-ends-anothers-suspension.md)
 - [One GET with no login killed a node](bug-one-request-kills-a-node.md)
 - [The spool refused rows that it had never had](bug-one-span-of-forgotten-dates.md)
 - [The page was green while the gate said `alert`](bug-page-green-under-an-old-file.md)
@@ -571,6 +574,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A series put rain in the step after the one in which it fell](bug-series-put-rain-in-the-next-step.md)
 - [A silent node that had left was given up, and `status` passed a last copy](bug-silent-holders-were-given-up.md)
 - [A gateway whose clock was two days behind signed rain that never fell](bug-slow-gateway-clock-signs-false-rain.md)
+- [Slow gauges that read at different minutes still missed an agreed flood](bug-staggered-backlogs-never-agreed.md)
 - [A gateway whose clock was over a year behind skipped all true rows](bug-stale-gateway-clock-skips-true-rows.md)
 - [Officers and new followers needed every dropped segment](bug-statements-were-only-in-the-archives.md)
 - [Sensors' states were listed twice after a crash](bug-states-were-listed-twice-after-a-crash.md)

@@ -11,7 +11,7 @@
 
 ## Tests
 
-`a_chart_has_the_readings_at_both_ends_of_its_span`, `test_a_chart_keeps_its_kind_and_its_table_has_the_spans_last_reading` and `test_a_revoked_gauge_is_never_said_to_be_under_its_warning_level`.
+`a_chart_has_the_readings_at_both_ends_of_its_span`, `test_a_chart_keeps_its_kind_and_its_table_has_the_spans_last_reading` and `test_a_revoked_gauge_is_not_judged_by_its_warning_level`.
 
 ## What it costs, and what is left
 

@@ -266,14 +266,14 @@ def serve_levels(page: Page, levels: list[float]) -> None:
     page.route("**/page/river.json", lambda route: route.fulfill(json=river))
 
 
-def test_a_revoked_gauge_is_never_said_to_be_under_its_warning_level(flood: Page) -> None:
+def test_a_revoked_gauge_is_not_judged_by_its_warning_level(flood: Page) -> None:
     river = calm_river()
     river["gauges"][0][0], river["gauges"][0][3] = "revoked", 3.6
     flood.route("**/page/river.json", lambda route: route.fulfill(json=river))
     flood.fill("#find", "gauge-0")
     row = flood.locator("#rows li", has_text="key revoked")
     expect(row).to_contain_text("3.60 m")
-    assert "under" not in row.inner_text()
+    assert not re.search("under|over", row.inner_text())
 
 
 def test_the_list_keeps_still_under_the_pointer_and_the_chart_follows_the_worst_until_one_is_chosen(flood: Page) -> None:

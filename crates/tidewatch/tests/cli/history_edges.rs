@@ -300,6 +300,6 @@ fn known_issue_evidence_proves_that_it_lacks_no_reading_that_was_dated_far_ahead
 fn known_issue_a_history_from_a_bare_date_until_the_same_covers_that_day() {
     let (guided, _, ()) = Guided::with_history(|log| log.log(&[(SensorId(1), 1_699_963_200_000, 4_200)]));
     let history = |until| guided.site.run(&format!("history 1 --since 2023-11-14 --until {until}"), "");
-    assert!(history("2023-11-16").contains("4.2"));
-    assert!(history("2023-11-14").contains("4.2"), "the day's reading is left out");
+    assert!(history("2023-11-16").contains("readings 1"));
+    assert!(history("2023-11-14").contains("readings 1"), "the day's reading is left out");
 }
