@@ -508,12 +508,14 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [An approval was signed after the quorum had gone, and took effect days later](bug-an-approval-without-a-quorum.md)
 - [A node read an archived stretch again for each 1,024 entries](bug-archived-stretches-took-quadratic-time.md)
 - [Gauges whose backlogs were logged in turn never agreed](bug-backlogs-in-turn-never-agree.md)
+- [A bad line left no gap if the file had had it before](bug-bad-line-passes-for-its-earlier-twin.md)
 - [The page left out a span's last reading, forgot the chosen kind, and called a revoked gauge under its level](bug-charts-ends-kinds-and-margins.md)
 - [CoAP told a stranger the last numbers of a private log](bug-coap-tells-last-numbers.md)
 - [65534 was signed as a low river](bug-codes-beside-the-end-of-a-type.md)
 - [A copied row of the list had two gauges sign one logger's file](bug-copied-row-follows-the-same-file.md)
 - [A copier wrote over the only copy of readings that a restore had lost](bug-copier-wrote-over-a-lost-segment.md)
 - [A counter went on from another instrument's total](bug-counter-goes-on-from-another-instrument.md)
+- [A counter that came under two listed topics logged no rain](bug-counter-under-two-topics-logs-nothing.md)
 - [A dead broker stopped the webhook and the alert files](bug-dead-broker-stops-other-outlets.md)
 - [Dead connections made live PLCs throw each other out](bug-dead-connections-crowd-out-plcs.md)
 - [Three errors repeated a token or a password](bug-errors-repeat-tokens.md)
@@ -528,6 +530,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [The gap for a lost pipe stood up to three rows behind the loss](bug-gap-for-a-lost-pipe-comes-late.md)
 - [A gauge kept an old period, an old key, and the name of a spool that had moved](bug-gauge-keeps-what-it-started-with.md)
 - [A gauge waited for the receipt of a dropped entry](bug-gauges-waited-for-dropped-receipts.md)
+- [Four kinds of honest input had needless gaps](bug-honest-rows-are-doubted.md)
 - [Ids were taken for places, in a roster that did not list its sites in order](bug-ids-were-taken-for-places.md)
 - [An import knew nothing of its gauge's station, counter or present](bug-import-begins-from-nothing.md)
 - [An import kept a flood out of the log for ten hours](bug-import-holds-back-live-rows.md)
@@ -540,6 +543,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Logs that a flood can also leave gave `clear`](bug-look-alikes-gave-clear.md)
 - [A new spool logged its logger's whole file again](bug-lost-spool-logs-its-file-again.md)
 - [Memory grew with each change of the roster](bug-memory-grew-with-each-change-of-the-roster.md)
+- [A message that passed for a header left a gate clear](bug-message-passes-for-a-header.md)
 - [Gauges behind one Modbus gateway starved each other](bug-modbus-gauges-starve-at-one-gateway.md)
 - [A name meant the wrong gauge](bug-name-looked-up-in-a-stale-roster.md)
 - [Another application's device was signed as the gauge, and ended a flood](bug-namesake-of-another-application.md)
@@ -550,6 +554,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A gauge on a new topic kept the old device's series](bug-new-topic-keeps-the-old-series.md)
 - [No archive could begin where a node's log does](bug-no-archive-began-at-a-floor.md)
 - [After a kill, a webhook's last word in a flood was an old all-clear](bug-old-all-clear-after-a-kill.md)
+- [Over 32 old bad rows in a download kept a gauge in doubt](bug-old-bad-rows-keep-a-gauge-in-doubt.md)
 - [After an outage, late rows gave `clear`, floods were hidden, and calm rivers raised alerts](bug-old-log-time-opens-a-gate.md)
 - [An old offer hid a disk, and `accept-move` took a copy without its log](bug-old-offers-and-short-copies-passed.md)
 - [One bad byte cost a fleet all that its broker had kept](bug-one-bad-byte-costs-a-fleet-its-queue.md)
