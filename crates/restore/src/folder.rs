@@ -6,12 +6,13 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_node::Node;
-use tidewatch_proof::{Closing, Entry, Hash, Transition, epoch_of};
-use tidewatch_protocol::{Log, Recovered, reset_journal};
+use tidewatch_proof::{Closing, Entry, Hash, NodeSecret, Roster, Transition, epoch_of};
+use tidewatch_protocol::{Log, Recovered, RosterKeys, replay_journal, reset_journal};
 use tidewatch_store::{FolderDisk, Owner, Store};
 
 use crate::changes::{after, date_of};
@@ -108,6 +109,22 @@ pub(crate) fn open(node: &Node, disk: FolderDisk) -> anyhow::Result<(Store, Vec<
         Recovered::Sound(records) => (store, records),
         Recovered::Lost => (store, Vec::new()),
     })
+}
+
+/// Logs the sealed rounds that a stopped node has only in its journal. `roster` is its folder's. Returns the records that later
+/// rounds can be derived from.
+pub(crate) fn replay(
+    store: &mut Store,
+    roster: &Arc<Roster>,
+    records: Vec<Vec<u8>>,
+) -> io::Result<Vec<Vec<u8>>> {
+    if store.frontier().size() < roster.first_index() {
+        return Ok(records);
+    }
+    // Nothing is signed.
+    let keys = RosterKeys::new(roster.clone(), NodeSecret::from_seed([0; 32]));
+    let records = replay_journal(&roster.params(), &keys, store, records)?;
+    store.begin_checkpoint().map(|()| records)
 }
 
 pub(crate) fn append(store: &mut Store, entries: &[Entry]) -> io::Result<()> {

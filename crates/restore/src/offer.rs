@@ -11,7 +11,7 @@ use tidewatch_node::Node;
 use tidewatch_proof::merkle::{self, Frontier};
 use tidewatch_proof::{Entry, Hash, Roster, Seal, Snapshot, Transition};
 use tidewatch_protocol::epoch::Disk;
-use tidewatch_protocol::{Log, PIECE_ENTRIES, Recovered, RosterKeys, replay_journal};
+use tidewatch_protocol::{Log, PIECE_ENTRIES, Recovered};
 use tidewatch_store::{FolderDisk, Store};
 
 use crate::changes::{after, in_folder};
@@ -55,14 +55,10 @@ impl Offer {
         let empty = Self { network, key, nonce, made_at: now(), ..Self::default() };
         let Some(disk) = disk else { return Ok(empty) };
 
-        let (mut store, mut records) = folder::open(node, disk)?;
+        let (mut store, records) = folder::open(node, disk)?;
         let (mut changes, data) = (in_folder(&mut store)?, || node.config.data.display().to_string());
         let roster = Arc::new(after(&node.roster, &changes).with_context(data)?);
-        if store.frontier().size() >= roster.first_index() {
-            let keys = RosterKeys::new(roster.clone(), node.secret.clone());
-            records = replay_journal(&roster.params(), &keys, &mut store, records).with_context(data)?;
-            store.begin_checkpoint().with_context(data)?;
-        }
+        let records = folder::replay(&mut store, &roster, records).with_context(data)?;
         let (size, end, recent) = (store.frontier().size(), sealed_end(&store), recent(&store));
         changes.extend(unsaved_change(store, &roster).with_context(data)?);
         Ok(Self { changes, size, end, recent, records, ..empty })

@@ -12,7 +12,8 @@ use tidewatch_proof::{Entry, NodeId, Prefix, Roster, Seal};
 use tidewatch_protocol::{PIECE_ENTRIES, Recovered, logged_size};
 use tidewatch_store::{FolderDisk, Inspection, OpenError, Owner, Store};
 
-use crate::changes::in_folder;
+use crate::changes::{after, in_folder};
+use crate::folder;
 
 /// A data folder that is read with no node running.
 pub struct StoppedNode {
@@ -33,8 +34,16 @@ impl StoppedNode {
             let opened = Store::open(node.disk()?, Owner::with_keys(&roster, &node.secret.public()))?;
             (node.config.data, opened)
         };
-        let is_whole = match &recovered {
-            Recovered::Sound(records) => logged_size(records) <= store.reader().size(),
+        let changes = in_folder(&mut store)?;
+        let is_whole = match recovered {
+            // The node of a disk that has turned up cannot be started to do this.
+            Recovered::Sound(records) => {
+                let logged = logged_size(&records);
+                if logged > store.reader().size() {
+                    folder::replay(&mut store, &Arc::new(after(&roster, &changes)?), records)?;
+                }
+                logged <= store.reader().size()
+            }
             Recovered::Lost => path.is_dir(),
         };
         ensure!(
@@ -42,7 +51,7 @@ impl StoppedNode {
             "its node was not stopped cleanly, so its newest readings may be only in its journal. Start it, stop it with \
              SIGTERM once it has started, and copy again"
         );
-        for transition in in_folder(&mut store)?.iter().skip(roster.transitions().count()) {
+        for transition in changes.iter().skip(roster.transitions().count()) {
             roster = Arc::new(
                 roster
                     .follow(transition)

@@ -72,6 +72,14 @@ fn a_found_disk_that_learns_of_the_restore_from_its_peers_stops_and_serves_a_sec
     check_everywhere(&site, &[lost]);
 }
 
+/// A node's vote for one reading takes the seal of the one before to its disk.
+#[test]
+fn the_lost_readings_are_copied_from_a_found_disk_that_has_them_only_in_its_journal() {
+    let (site, _) = restored_without(4, false);
+    site.run("archive copy --roster before.toml --once --from-node found-3 east", "");
+    assert!(site.run("archive export --roster before.toml east", "").contains("level=9.9"));
+}
+
 /// Gives node 3 a folder with this log.
 fn write_folder(site: &Site, log: &MadeUpLog) {
     fs::remove_dir_all(site.path("node-3/data")).expect("it is there");

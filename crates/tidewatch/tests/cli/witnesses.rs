@@ -138,7 +138,6 @@ fn a_valley_is_restored_from_its_last_disk_if_a_sealed_reading_is_gone() {
 
 #[test]
 fn a_killed_nodes_log_is_copied_only_with_what_its_journal_holds() {
-    const COPY: &str = "archive copy --once --from-node node-0/node.toml north";
     let mut site = Site::laid_out();
     (0..3).for_each(|node| site.start_node(node));
     site.submit(0, "level=9.9");
@@ -146,12 +145,6 @@ fn a_killed_nodes_log_is_copied_only_with_what_its_journal_holds() {
     // Its vote for this one takes the first one's seal to its disk.
     site.submit(1, "level=1");
     site.nodes.fill_with(|| None);
-    if !site.output(COPY, "").status.success() {
-        assert!(site.fail(COPY, "").contains("not stopped cleanly"));
-        site.start_node(0);
-        site.node(0).wait_for("has started");
-        site.node(0).stop();
-        site.run(COPY, "");
-    }
+    site.run("archive copy --once --from-node node-0/node.toml north", "");
     assert!(site.run("archive export north", "").contains("level=9.9"));
 }
