@@ -111,9 +111,10 @@ impl Findings {
     }
 
     /// Whether the machine may have been put back since the node last got past its fence. A container has its host's boot,
-    /// so only the runtime folder shows that it is the same one. A folder with no anchor has not been stamped there.
+    /// so only the runtime folder shows that it is the same one. Only a node's start has stamped a folder there.
     pub(super) fn is_rebooted(&self) -> bool {
-        self.has_new_boot() || !self.is_witnessed && self.stamp.as_ref().is_some_and(|it| it.anchor.is_some())
+        let is_of_a_start = |it: &Stamp| !it.is_unused && !it.ancestors.is_empty();
+        self.has_new_boot() || !self.is_witnessed && self.stamp.as_ref().is_some_and(is_of_a_start)
     }
 
     /// A journal that has lost both its stamps cannot show that the boot is the same.

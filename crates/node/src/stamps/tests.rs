@@ -313,6 +313,19 @@ fn a_new_container_counts_as_rebooted_until_its_node_has_got_past_its_fence() {
     }
 }
 
+#[test]
+fn a_new_container_counts_as_rebooted_though_its_node_has_no_cache() {
+    let machine = Machine::new();
+    machine.disk(CACHE).fail_after(Some(0));
+    let mut node = machine.start().unwrap();
+    node.vote().unwrap();
+    assert!(node.life.stamp.anchor.is_none() && !node.life.is_rebooted);
+    drop(node);
+    assert!(!machine.open().unwrap().0.found.is_rebooted(), "the same container");
+    machine.empty(&[RUN]);
+    assert!(machine.start().unwrap().life.is_rebooted);
+}
+
 /// The program of the first format wrote these. Its node voted in two lives, and the second ended with batch 17.
 #[test]
 fn stamps_of_the_first_format_still_tell_an_old_folder_from_the_last() {
