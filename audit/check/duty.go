@@ -55,6 +55,11 @@ func (d *duty) readBounds() {
 	recent := map[int][]int32{} // each gauge's values since it was last in doubt, or the rules changed
 	newest := map[int]int32{}
 	pastEnd := map[*statement][]int32{} // the values that are dated after each suspension, and logged within it
+	type watch struct {
+		rule       string
+		suspension *statement
+	}
+	wentHigh := map[watch]bool{} // by such a value; it stays so through an edit of the rule
 	d.bounds = make([]map[string]bound, 1, d.size()+1)
 	for index, entry := range d.log {
 		now, logMs, bounds := d.before(int64(index)+1), d.logTimeMs(int64(index)), map[string]bound{}
@@ -79,7 +84,9 @@ func (d *duty) readBounds() {
 				own := recent[gauge]
 				if now.isSuspended(gauge, logMs) {
 					notLow, b.hasSuspended, recent[gauge] = notLow+1, true, nil
-					mayBeHigh += kit.If(slices.ContainsFunc(pastEnd[now.suspensions[gauge]], isHigh), 1, 0)
+					it := watch{r.Name, now.suspensions[gauge]}
+					wentHigh[it] = wentHigh[it] || slices.ContainsFunc(pastEnd[it.suspension], isHigh)
+					mayBeHigh += kit.If(wentHigh[it], 1, 0)
 					continue
 				}
 				notLow += kit.If(isHigh(newest[gauge]), 1, 0)

@@ -13,3 +13,5 @@ An independent test of `48088cfe` found each on four real nodes, with every cloc
 The tests are the oracle's `no_outage_or_suspension_opens_a_gate_in_a_flood_or_hides_one`, `a_blackout_makes_no_rise_…`, `a_suspension_ends_for_unsealed_readings_…` and `a_higher_level_is_shown_at_once_…`.
 
 The rules' version is 8, so followers read the recent log again once, and `verify` checks only the receipts of earlier documents. A clock that jumps ahead in a cloudburst can have its alert one reading later.
+
+The audit's plan `duty` later called a true `alert` false. A reading that was dated after a suspension had raised it, and officers then raised the threshold. A gauge stays high through an edit, but the audit had tested that reading against the new threshold. It now remembers that the reading was high under the rule of its time, for the rest of that one suspension.
