@@ -497,6 +497,8 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 
 - [A clock that was set forward as an outage ended gave `clear` in a flood](bug-a-clock-set-forward-in-an-outage.md)
 - [A container that was put back passed for a restart](bug-a-container-that-is-put-back-passes-for-a-restart.md)
+- [A container with no cache passed for a restart](bug-a-container-with-no-cache-passed-for-a-restart.md)
+- [A disk that had turned up could not be copied, if its node had died](bug-a-found-disk-could-not-be-copied.md)
 - [A node that slept while its peers got new addresses was found only after minutes](bug-a-node-that-slept-through-a-renumbering.md)
 - [A node that talked and cast no votes stopped a valley behind a thin backhaul](bug-a-node-that-talks-and-does-not-vote-stops-a-thin-valley.md)
 - [A link that worked one way passed for a sound one before a change of nodes](bug-a-one-way-link-passed-for-a-greeting.md)
