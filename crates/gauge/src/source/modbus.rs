@@ -122,11 +122,11 @@ impl Poll {
         let (mut ticks, mut told) = (interval(self.every.0), None);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let name = format!("Modbus unit {} at {}:{}", self.unit, self.device.0, self.device.1);
-        let (turns, mut was_silent) = (Turns::at(&self.device.0, self.device.1), false);
+        let (turns, mut misses) = (Turns::at(&self.device.0, self.device.1), 0);
         loop {
             ticks.tick().await;
-            let (time, Answers { values, faults, is_silent, .. }) = self.poll(&turns, was_silent).await;
-            was_silent = is_silent;
+            let (time, Answers { values, faults, is_silent, .. }) = self.poll(&turns, misses).await;
+            misses = if is_silent || values.is_empty() { misses.saturating_add(1) } else { 0 };
             if told.as_ref() != Some(&faults) {
                 let absent = |why: &String| Notice::Absent(name.clone().into(), why.clone());
                 let well = faults.is_empty().then(|| Notice::Listening(name.clone()));
@@ -142,10 +142,10 @@ impl Poll {
     }
 
     /// The fullest try, and when that began.
-    async fn poll(&self, turns: &Turns, is_silent: bool) -> (Timestamp, Answers) {
+    async fn poll(&self, turns: &Turns, misses: u8) -> (Timestamp, Answers) {
         let (mut deadline, mut best) = (None, None::<(Timestamp, Answers)>);
         loop {
-            let turn = turns.wait(is_silent).await;
+            let turn = turns.wait(misses).await;
             let deadline = *deadline.get_or_insert(Instant::now() + TRIES_FOR.min(self.every.0 / 2));
             let (time, mut answers) = (Timestamp::now(), Answers::default());
             if let Err(why) = self.ask(&mut answers).await {

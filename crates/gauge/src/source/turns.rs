@@ -9,9 +9,10 @@ use tokio::sync::{Mutex, MutexGuard};
 static ALL: parking_lot::Mutex<BTreeMap<(String, u16), Weak<Turns>>> =
     parking_lot::Mutex::new(BTreeMap::new());
 
-/// Two queues. A sensor that was silent at its last poll waits in the second, so its timeouts delay no sensor that answers.
+/// A queue each for the sensors that have answered their last poll, have missed just that, and have missed more. So the
+/// timeouts of dead sensors delay none that answers, even if it misses a poll.
 #[derive(Default)]
-pub(super) struct Turns([Mutex<()>; 2]);
+pub(super) struct Turns([Mutex<()>; 3]);
 
 impl Turns {
     pub(super) fn at(host: &str, port: u16) -> Arc<Self> {
@@ -23,7 +24,7 @@ impl Turns {
     }
 
     /// Turns come in the order in which they were asked for.
-    pub(super) async fn wait(&self, is_silent: bool) -> MutexGuard<'_, ()> {
-        self.0[usize::from(is_silent)].lock().await
+    pub(super) async fn wait(&self, misses: u8) -> MutexGuard<'_, ()> {
+        self.0[usize::from(misses).min(self.0.len() - 1)].lock().await
     }
 }

@@ -3,6 +3,8 @@
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::process::Command;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::thread::sleep;
 use std::time::Duration;
@@ -122,23 +124,60 @@ fn narrow_gateway() -> u16 {
     port
 }
 
-#[test]
-fn all_gauges_behind_a_gateway_with_one_connection_have_their_first_poll_logged() {
-    let (site, port) = (Site::start(), narrow_gateway());
+fn poll_six_units(site: &Site, port: u16, every: &str) -> Program {
     let gauge = |unit| {
         let input =
             format!("modbus = '127.0.0.1:{port}', unit_id = {unit}, register = ['level=holding:0:u16']");
         format!(
-            "g{unit} = {{ key = 'sensors/{unit}.key', poll = '1h', declare.level.unit = 'm', {input} }}\n"
+            "g{unit} = {{ key = 'sensors/{unit}.key', poll = '{every}', declare.level.unit = 'm', {input} }}\n"
         )
     };
     site.write(
         "gauges.toml",
         &format!("spools = 'spools'\n[gauge]\n{}", String::from_iter((0..6).map(gauge))),
     );
-    let gauges = site.spawn("gauge --config gauges.toml");
+    site.spawn("gauge --config gauges.toml")
+}
+
+#[test]
+fn all_gauges_behind_a_gateway_with_one_connection_have_their_first_poll_logged() {
+    let (site, port) = (Site::start(), narrow_gateway());
+    let gauges = poll_six_units(&site, port, "1h");
     for unit in 1..6 {
         assert_eq!(wait_for(&site, &[f64::from(unit)]).sensor.0, unit);
     }
     gauges.wait_until_said("it does not answer");
+}
+
+/// A gateway that says after a while that a unit has not responded. Only unit 0 responds, to every second request. Its
+/// register tells whether the gateway is waiting for another unit just then.
+fn gateway_to_dead_units() -> u16 {
+    let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
+    let (port, counts) =
+        (listener.local_addr().expect("a free port").port(), Arc::new([0, 0].map(AtomicU8::new)));
+    std::thread::spawn(move || {
+        for (mut stream, counts) in listener.incoming().flatten().zip(std::iter::repeat(counts)) {
+            std::thread::spawn(move || {
+                let (mut request, [asked, awaited]) = ([0; 12], &*counts);
+                stream.read_exact(&mut request).ok()?;
+                let mut answer = vec![0, 3, request[6], 0x83, 11];
+                if request[6] > 0 {
+                    awaited.fetch_add(1, SeqCst);
+                    sleep(Duration::from_millis(400));
+                    awaited.fetch_sub(1, SeqCst);
+                } else if asked.fetch_add(1, SeqCst) % 2 == 1 {
+                    answer = vec![0, 5, 0, 3, 2, 0, awaited.load(SeqCst).min(1)];
+                }
+                stream.write_all(&[&request[..4], &answer].concat()).ok()
+            });
+        }
+    });
+    port
+}
+
+#[test]
+fn a_sensor_that_has_missed_one_poll_does_not_wait_behind_dead_ones() {
+    let site = Site::start();
+    let _gauges = poll_six_units(&site, gateway_to_dead_units(), "1s");
+    wait_for(&site, &[1.0]);
 }
