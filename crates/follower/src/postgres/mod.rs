@@ -28,7 +28,8 @@ use crate::follow::{FollowError, Notify};
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A connection on which one step takes longer is given up. So an older transaction of a feed is dead, and its lock is freed.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// A connection's transactions grow from one entry up to so many bytes of rows, and shrink unless they are [`QUICK`].
+/// A connection's transactions grow from one entry up to so many bytes of rows, and shrink if their further entries
+/// cost more than [`QUICK`]. What even one entry costs, on a long link or with a slow standby, no smaller one would save.
 const BATCH_BYTES_MAX: usize = 4 << 20;
 const QUICK: Duration = Duration::from_secs(5);
 /// Pages of the log that wait in memory for the database.
@@ -114,6 +115,7 @@ async fn session(
     let (pages, mut read) = mpsc::channel(PAGES_MAX);
     let write = async {
         let (mut stored, mut bytes_max, mut rest) = (place.next, 0, None);
+        let mut least = Duration::ZERO;
         loop {
             if rest.is_none() {
                 rest = timeout(CHECK_EVERY, read.recv()).await.ok().flatten();
@@ -134,13 +136,12 @@ async fn session(
             }
             (batch, rest) = batch.split(bytes_max);
             let (next, bytes, began) = (batch.place.next, batch.len(), Instant::now());
+            let is_smallest = batch.rows.indices().is_none_or(|(first, last)| first == last);
             timeout(PATIENCE, commit(&mut client, stored, batch)).await??;
-            stored = next;
-            bytes_max = if began.elapsed() < QUICK {
-                bytes_max.max(2 * bytes).min(BATCH_BYTES_MAX)
-            } else {
-                bytes / 2
-            };
+            let took = began.elapsed();
+            (stored, least) = (next, if is_smallest { took } else { least.min(took) });
+            bytes_max =
+                if took < least + QUICK { bytes_max.max(2 * bytes).min(BATCH_BYTES_MAX) } else { bytes / 2 };
             past.is_refused &= bytes == 0;
             if !past.is_refused && past.trouble.end() {
                 notify("PostgreSQL takes readings again".into());

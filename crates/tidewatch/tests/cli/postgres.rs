@@ -364,3 +364,19 @@ fn a_page_that_takes_longer_than_a_transaction_may_is_stored_in_parts() {
     database.wait_for("select count(*) >= 20 from tidewatch_readings", "t");
     assert!(!feed.has_said("readings wait"), "{:?}", feed.lines());
 }
+
+#[test]
+fn transactions_that_are_slow_whatever_they_hold_still_grow() {
+    let site = Site::start();
+    let database = Postgres::start(&site);
+    let mut feed = database.feed(&site, "");
+    database.wait_for(COUNTS, "0|0|");
+    feed.stop();
+    assert_eq!(
+        database.ask("alter table tidewatch_feed add check (pg_sleep(5.5) is not null) not valid"),
+        ""
+    );
+    log_levels(&site, (0..20).map(|it| (1_700_000_000 + it, 1)));
+    let _feed = database.feed(&site, "");
+    database.wait_for("select count(*) > count(distinct xmin::text) from tidewatch_readings", "t");
+}
