@@ -29,6 +29,6 @@ The list costs one small sync for each document.
 ## Whose fault is an error?
 
 A 500 may be an outage, or a receiver that chokes on one body, as a 404 may be for a ticket that somebody has closed. If it is an outage, letting a later document pass can lose the earlier one, when the receiver recovers between the two posts. If it is the body, waiting loses every later alert of that gauge.
-So statuses that only an outage gives never let anything pass. Others do after six in a row, which takes 15 s, and only for an alert, straight after the earlier one has failed once more. What is left is a recovery within those milliseconds of each 8 s. It costs a document that a later alert has overtaken, and its file is kept.
+So statuses that only an outage gives never let anything pass. Others do after six in a row, which takes 15 s, and only for an alert, straight after the earlier one has failed once more. What is left is a recovery between the two, and [such tries grow rare](../bugs/bug-slow-errors-cost-a-document.md) while the later alert fails too. It costs a document that a later alert has overtaken, and its file is kept.
 
 Four lanes post at once, of which two may be ones that have failed. So bodies that hang for 30 s cannot take the places of new alerts.

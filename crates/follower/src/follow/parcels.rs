@@ -106,8 +106,11 @@ impl Parcels {
         let Some(parcel) = self.find(subject, identifier) else { return false };
         parcel.errors = if matches!(failure, Failure::Away(_)) { 0 } else { parcel.errors.saturating_add(1) };
         let (number, is_suspect) = (parcel.number, parcel.errors >= ERRORS_MAX);
+        // A receiver that fails on the later alert too is likely down. Each try may meet its recovery, so they grow rare.
+        let lane = self.of(subject);
+        let may_try = |it: &Parcel| it.errors == 0 || lane[0].errors.is_power_of_two();
         matches!(failure, Failure::Refused(_))
-            || is_suspect && self.of(subject).iter().any(|it| it.number > number && it.is_alert)
+            || is_suspect && lane.iter().any(|it| it.number > number && it.is_alert && may_try(it))
     }
 
     /// With the failure of the turn's last post, if it has one.

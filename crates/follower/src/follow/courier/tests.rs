@@ -158,3 +158,33 @@ async fn one_rules_alert_waits_for_few_of_anothers() {
     let taken = rig.taken();
     assert!(taken.len() == 201 && taken[..10].contains(&"ford-0-0".into()), "{taken:?}");
 }
+
+/// What a receiver takes of two floods, if it answers everything with an error after 4 s, and recovers after so many posts.
+async fn taken_after_errors(mut errors: u32) -> Vec<String> {
+    let rig = Rig::new(move |_| match errors.checked_sub(1) {
+        Some(left) => {
+            errors = left;
+            (4_000, Err(Failure::Erred("500".into())))
+        }
+        None => (7, Ok(())),
+    });
+    rig.live((0..3).map(|count| ("a", 0, count)), 1_200_000).await;
+    rig.taken()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_from_a_long_spell_of_errors_seldom_costs_a_document() {
+    let mut losses = 0;
+    for errors in 20..60 {
+        let taken = taken_after_errors(errors).await;
+        assert!(taken.is_sorted() && taken.last().unwrap() == "a-0-2", "{taken:?}");
+        losses += u32::from(taken.len() < 3);
+    }
+    assert!(losses <= 4, "{losses} of 40");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a document is passed over")]
+async fn known_issue_a_receiver_that_recovers_just_as_a_later_document_is_tried_gets_the_earlier_one() {
+    assert_eq!(taken_after_errors(6).await.len(), 3, "a document is passed over");
+}
