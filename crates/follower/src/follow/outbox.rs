@@ -86,6 +86,11 @@ impl Outbox {
         self.subjects.values().flat_map(|it| &it.waiting).map(|(draft, _)| draft)
     }
 
+    /// Those of one subject, oldest first.
+    pub(super) fn drafts_of(&self, subject: &(String, Option<SensorId>)) -> impl Iterator<Item = &Draft> {
+        self.subjects.get(subject).into_iter().flat_map(|it| &it.waiting).map(|(draft, _)| draft)
+    }
+
     /// The identifiers that a rule's documents have had.
     pub(super) fn used(&self, rule: &str) -> Used {
         let mut used = Used::default();

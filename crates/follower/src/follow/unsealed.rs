@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewatch_disk::durable;
 use tidewatch_proof::{LogTime, Reading, SensorId, Unsealed};
 use tidewatch_rules::{Answer, Digest, Millionths, Rule, RuleState, Watch};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::outbox::ALLOWANCE;
@@ -25,8 +25,9 @@ use crate::dating::Stretch;
 /// The readings that are held one by one, in equal shares for the gauges that have any. Older ones go into digests.
 const HELD_MAX: usize = 1 << 15;
 const SHARE_MIN: usize = 16;
-/// The documents that may wait for a broker or a disk. A further one is made when there is room.
-const TASKS_MAX: usize = 64;
+/// The documents that may wait for a disk, and for a broker. A further one is made when there is room.
+const WRITING_MAX: usize = 64;
+const TASKS_MAX: usize = 1 << 14;
 
 /// A reading's date and values. Its number may differ between a preview and the entry.
 type Print = (u64, Vec<(u8, i8, i32)>);
@@ -53,6 +54,7 @@ pub(super) struct Lookout {
     /// Whether a gate may depend on readings that are not saved, so that it is worth looking for them far and wide.
     is_needed: watch::Sender<bool>,
     tasks: JoinSet<()>,
+    writing: Arc<Semaphore>,
 }
 
 /// A subject's documents. All times are those at which readings were made.
@@ -127,6 +129,7 @@ impl Lookout {
             told,
             is_needed,
             tasks,
+            writing: Semaphore::new(WRITING_MAX).into(),
         }
     }
 
@@ -253,6 +256,7 @@ impl Lookout {
             let told = self.told.entry(rule.name.clone()).or_default();
             let told = told.entry(gauge).or_default();
             if self.tasks.len() < TASKS_MAX
+                && let Ok(place) = self.writing.clone().try_acquire_owned()
                 && watch.answer_for(sensor) != Answer::Alert
                 && subject.iter().any(|it| it.millionths > rule.limits(it.reading.sensor).above.0)
                 && date.is_some_and(|date| told.admits(date, not_saved::life_ms(rule) / 2))
@@ -266,7 +270,11 @@ impl Lookout {
                 let wordings = self.outputs.wordings();
                 let rules = wordings.present.as_ref().expect("only rules raise alerts");
                 let message = not_saved::message(&self.outputs.reader.roster(), rules, rule, shown.collect());
-                self.tasks.spawn(self.outputs.clone().send_not_saved((rule.name.clone(), gauge), message));
+                self.tasks.spawn(self.outputs.clone().send_not_saved(
+                    (rule.name.clone(), gauge),
+                    message,
+                    place,
+                ));
             }
         }
     }

@@ -263,3 +263,45 @@ fn expect_an_unsaved_alert_for_an_hour(saved_ahead: i64, flood_ahead: i64) {
     });
     assert!((&*soonest..&*latest).contains(&xml.split_once("<expires>").unwrap().1), "{xml}");
 }
+
+#[test]
+fn a_broker_that_was_away_gets_an_unsaved_alert_behind_the_all_clear_of_the_flood_before() {
+    let mut site = Site::start();
+    let mut broker = Mosquitto::start(&site);
+    let mut heard = broker.subscribe();
+    broker.stop();
+    let mut follower = site.spawn(&format!("{FOLLOW} --mqtt {}", broker.address));
+    for (level, word) in [("level=3", "ALERT"), ("level=1", "ENDED")] {
+        site.submit(0, level);
+        follower.wait_for(word);
+    }
+    cut_off(&mut site);
+    let flood = json!({ "unsealed": [preview(&site, 0, 3, 0, "level=4")] });
+    let is_raised = || {
+        post(&site, "/v1/unsealed", flood.clone());
+        follower.has_said("-notsaved.0.3-").then_some(())
+    };
+    eventually(|| format!("the unsaved alert in {:#?}", follower.lines()), is_raised);
+    broker.resume();
+    heard.wait_for("AllClear");
+    heard.wait_for("-notsaved.0.3-");
+}
+
+#[test]
+fn a_broker_that_is_away_holds_up_no_unsaved_alerts_file() {
+    let (mut site, away) = (Site::start(), tidewatch_node::free_addresses(1).unwrap()[0]);
+    let rule =
+        |it| format!("[[rule]]\nname = 'r{it}'\ngauges = {{ gauge-0 = 0 }}\nkind = 'level'\nabove = 3\n");
+    site.write("rules.toml", &format!("sender = 'a@b'\n{}", String::from_iter((0..100).map(rule))));
+    let _follower = site.spawn(&format!("{FOLLOW} --mqtt {away}"));
+    site.submit(0, "level=1");
+    wait_for_answer(&site, "r0 --state state", CLEAR, "");
+    cut_off(&mut site);
+    let flood = json!({ "unsealed": [preview(&site, 0, 2, 0, "level=4")] });
+    let files = || fs::read_dir(site.path("alerts")).unwrap().count();
+    let has_all = || {
+        post(&site, "/v1/unsealed", flood.clone());
+        (files() == 100).then_some(())
+    };
+    eventually(|| format!("more than {} files", files()), has_all);
+}
