@@ -32,7 +32,7 @@ pub(crate) struct Known {
     /// In the order of their storing.
     values: BTreeMap<u64, Vec<Measurement>>,
     digits: Digits,
-    unnoted: Unnoted,
+    pub(super) unnoted: Unnoted,
     /// The values that have come again, and whose corrections have not.
     taken_back: BTreeMap<(u64, Kind), Measurement>,
     /// The times of the rain among those rows and near them.

@@ -4,7 +4,8 @@
 //! into the logger's digits, and is a repeat if an earlier conversion makes the stored value of them.
 //!
 //! Spools before version 4 noted no conversions. Their rows are known again if one change of conversion explains three that
-//! follow each other. A correction stands out among rows that agree, and fewer than three may be either.
+//! follow each other. A correction stands out among rows that agree, and fewer than three may be either. Rows that
+//! have come again and agreed were stored under a noted conversion, so whatever changes them later is a correction.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +25,8 @@ pub(super) struct Digits {
     conversions: Vec<Conversion>,
     /// The times of the rows that were stored before the first of them.
     unnoted: Option<Span>,
+    /// Of each kind, the times among those whose values have come again and agreed.
+    agreed: BTreeMap<Kind, Span>,
 }
 
 /// A value that comes for a time which has a stored one of its kind.
@@ -38,12 +41,14 @@ pub(super) struct Overlap {
 pub(super) struct Unnoted {
     pub(super) repeats: BTreeSet<(u64, Kind)>,
     pub(super) unsure: BTreeSet<(u64, Kind)>,
+    /// These do not differ, and nor do two beside them.
+    agreed: BTreeSet<(u64, Kind)>,
 }
 
 impl Spool {
     /// Takes the conversion of the rows that come from here on. It is committed with the first of them.
     pub(crate) fn convert_by(&mut self, conversion: Conversion) {
-        let Digits { conversions, unnoted } = &mut self.state.hot.digits;
+        let Digits { conversions, unnoted, .. } = &mut self.state.hot.digits;
         if conversions.is_empty() {
             *unnoted = self.state.hot.dated;
         }
@@ -76,7 +81,19 @@ impl Digits {
             }
             let is_converted = |it: &&[_]| differ(it) && Conversion::explains([0, 1, 2].map(|at| it[at].1));
             judged.repeats.extend(rows.windows(3).filter(is_converted).flat_map(keys));
+            let agree = |rows: &&[(u64, (f64, f64))]| rows.iter().all(|(_, (old, new))| old == new);
+            judged.agreed.extend(rows.windows(3).filter(agree).flat_map(keys));
+        }
+        for times in [&mut judged.repeats, &mut judged.unsure] {
+            times.retain(|(time_ms, kind)| self.agreed.get(kind).is_none_or(|span| !span.contains(*time_ms)));
         }
         judged
+    }
+
+    /// Keeps the times of the values that have agreed.
+    pub(super) fn learn(&mut self, judged: &Unnoted) {
+        for &(time_ms, kind) in &judged.agreed {
+            self.agreed.extend(Span::widen(self.agreed.get(&kind).copied(), [time_ms]).map(|it| (kind, it)));
+        }
     }
 }

@@ -94,6 +94,7 @@ impl Spool {
             self.take_rows(&mut next, &message.rows, &mut known, &mut batch);
         }
         next.note_counter(&self.state.hot.decoder);
+        next.hot.digits.learn(&known.unnoted);
         let taken_back = next.doubt_correction(&known, &self.mirror);
         let has_imports = next.find_imports(&batch.suspects, deliveries, now_ms);
         let left_out = self.queue_refused(&mut next, batch.refused.as_bytes())?;

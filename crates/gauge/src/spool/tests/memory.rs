@@ -186,6 +186,17 @@ fn known_issue_a_clock_that_is_reset_again_to_forgotten_dates_has_its_rows_refus
 }
 
 #[test]
+fn rows_of_an_unnoted_conversion_that_have_agreed_once_take_any_correction() {
+    let (mut spool, declaration) = (open(&MemoryDisk::new()), Declaration::default());
+    let rows = [(1, 1), (2, 2), (3, 3)];
+    download(&mut spool, &declaration, &rows);
+    spool.convert_by(declaration.conversion());
+    assert!(download(&mut spool, &declaration, &rows).is_empty());
+    assert_eq!(download(&mut spool, &declaration, &[(1, 4), (2, 5), (3, 6)]), [1, 2, 3]);
+    assert_eq!(download(&mut spool, &declaration, &[(3, 9)]), [3]);
+}
+
+#[test]
 #[should_panic(expected = "the corrections pass for repeats")]
 fn known_issue_a_loggers_new_datum_corrects_the_rows_that_an_earlier_release_stored() {
     let (mut spool, declaration) = (open(&MemoryDisk::new()), Declaration::default());
