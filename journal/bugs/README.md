@@ -511,11 +511,13 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A node read an archived stretch again for each 1,024 entries](bug-archived-stretches-took-quadratic-time.md)
 - [Gauges whose backlogs were logged in turn never agreed](bug-backlogs-in-turn-never-agree.md)
 - [A bad line left no gap if the file had had it before](bug-bad-line-passes-for-its-earlier-twin.md)
+- [Three faults at the broker's own outbox](bug-broker-and-unsaved-alerts.md)
 - [The page left out a span's last reading, forgot the chosen kind, and called a revoked gauge under its level](bug-charts-ends-kinds-and-margins.md)
 - [CoAP told a stranger the last numbers of a private log](bug-coap-tells-last-numbers.md)
 - [65534 was signed as a low river](bug-codes-beside-the-end-of-a-type.md)
 - [A copied row of the list had two gauges sign one logger's file](bug-copied-row-follows-the-same-file.md)
 - [A copier wrote over the only copy of readings that a restore had lost](bug-copier-wrote-over-a-lost-segment.md)
+- [Corrections of rows that 48088cfe had stored were lost](bug-corrections-of-rows-before-an-upgrade.md)
 - [A counter went on from another instrument's total](bug-counter-goes-on-from-another-instrument.md)
 - [A counter that came under two listed topics logged no rain](bug-counter-under-two-topics-logs-nothing.md)
 - [A dead broker stopped the webhook and the alert files](bug-dead-broker-stops-other-outlets.md)
@@ -580,6 +582,8 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A `scale` with no `unit` signed a replaced logger's values in the wrong unit](bug-scale-turns-the-check-of-units-off.md)
 - [A series put rain in the step after the one in which it fell](bug-series-put-rain-in-the-next-step.md)
 - [A silent node that had left was given up, and `status` passed a last copy](bug-silent-holders-were-given-up.md)
+- [A database with slow commits got one entry in each](bug-slow-commits-starved-the-feed.md)
+- [A receiver that failed slowly lost a document when it recovered](bug-slow-errors-cost-a-document.md)
 - [A gateway whose clock was two days behind signed rain that never fell](bug-slow-gateway-clock-signs-false-rain.md)
 - [Slow gauges that read at different minutes still missed an agreed flood](bug-staggered-backlogs-never-agreed.md)
 - [A gateway whose clock was over a year behind skipped all true rows](bug-stale-gateway-clock-skips-true-rows.md)
