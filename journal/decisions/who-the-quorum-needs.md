@@ -45,6 +45,18 @@ The first build asked only that a quorum be heard, and an existing test caught t
 On round trips of 240 ms, a bare quorum then took over 5 s to resume in 5 seeds of 16, and up to 10 s, where 48088cfe does so in 2, by up to 5.5 s. Asking for a prompt reply brought the worst back to 5.7 s.
 What remained came from stamps that the spell had reordered, and that still counted as lost three seconds after it. So only what a peer has answered since then counts against it, and its losses only after 10 s. All 32 runs of `thaw`, on short and long paths, then resumed in the same millisecond as with 48088cfe.
 
+## So did a satellite
+
+The first full run of the tests caught another. Where the quorum needs a node whose round trip has grown to 600 ms, and a liar has authors dismissed, a stall of 3 s is ordinary. The valley took that for being stuck, and the long path for a queue. In one seed the p99 went from 3.5 to 7.6 s.
+
+| Tried on that scenario | Outcome |
+|---|---|
+| Believe one node, or the absent, for no time | 7.6 and 9.3 s in that seed: either rule is enough to throttle |
+| Take no evidence from a place whose least round trip is long, or allow four such trips in a stall | No change, and 3.8 s but 6.9 s in another seed. Our wrong guess was that the least was 600 ms. It was 30, from before the path grew |
+| **Allow four of the present round trips of the last seal's signers, up to 600 ms each** | 29 of 32 seeds have the median and the p99 of 48088cfe, and two are within 30 ms. One went from 7.3 to 9.3 s |
+
+The quorum has been living with those nodes, and the few behind a full link are seldom among them. The thin swarm's worst stall was then 10.2 s.
+
 ## What it costs
 
 Nothing changes in a valley whose quorum is never stuck. In one that has been, a single slow or lying node can throttle it for 30 s. `liars_keep_no_valley_slow_that_has_once_been_stuck` holds such a valley to 3 s again, ten seconds after the trouble.

@@ -21,6 +21,8 @@ pub(crate) struct Absences {
     /// When too few nodes for a quorum were last heard, or none promptly. A stall until then needs no other cause.
     parted_at: Time,
     is_stuck: bool,
+    /// The signers of the last seal.
+    sealers: Option<Signers>,
     /// How much longer the quorum takes to vote than its paths explain.
     delay: Time,
 }
@@ -33,7 +35,7 @@ impl Absences {
     /// Takes over what the last epoch knew. `seats` has each node's id there. A newcomer has yet to show that it votes.
     pub(crate) fn inherit(&mut self, old: &Self, seats: &[Option<NodeId>]) {
         let owed = |seat: &Option<NodeId>| seat.map_or([VOTES_OWED; 2], |id| old.owed[id.index()]);
-        *self = Self { owed: seats.iter().map(owed).collect(), ..*old };
+        *self = Self { owed: seats.iter().map(owed).collect(), sealers: None, ..*old };
     }
 
     /// Notes how long rounds wait for their seals, how late the quorum's votes have been, and whether enough nodes for one are heard.
@@ -56,10 +58,17 @@ impl Absences {
             Topic::Seal(_) => 1,
             Topic::Timeout(_) | Topic::Tick(_) => return,
         };
+        if let Topic::Seal(_) = topic {
+            self.sealers = Some(signers.clone());
+        }
         for signer in signers.iter() {
             let owed = &mut self.owed[signer.index()][kind];
             *owed = owed.saturating_sub(1);
         }
+    }
+
+    pub(crate) fn sealers(&self) -> impl Iterator<Item = NodeId> {
+        self.sealers.iter().flat_map(Signers::iter)
     }
 
     pub(crate) fn parted_at(&self) -> Time {

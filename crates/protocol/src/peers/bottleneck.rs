@@ -207,7 +207,17 @@ impl Bottleneck {
         let is_joined = stall < JOINED_FOR
             || self.prompt_at > since
                 && heard.map(|(_, place)| place.members.len()).sum::<usize>() >= self.quorum;
-        self.absences.watch(stall, delay, is_joined, now);
+        let explained =
+            if stall < LIVE_FOR { Time::ZERO } else { self.sealers_trip() * TRIPS_OF_A_DISMISSAL };
+        self.absences.watch(stall.saturating_sub(explained), delay, is_joined, now);
+    }
+
+    /// The longest round trip of the nodes that signed the last seal. The quorum has been living with that, so it may be a
+    /// long path and no queue. A liar among them can claim only so much.
+    fn sealers_trip(&self) -> Time {
+        let places = self.absences.sealers().map(|node| &self.places[self.place_of[node.index()]]);
+        let trips = places.filter(|place| place.least != Time::MAX).map(|place| place.held.max(place.least));
+        trips.max().unwrap_or_default().min(ROUND_WAIT)
     }
 
     pub(crate) fn note_stamps(&mut self, peer: NodeId, are_lost: bool) {

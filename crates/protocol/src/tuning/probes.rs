@@ -63,6 +63,9 @@ pub(crate) const JOINED_FOR: Duration = Duration::from_secs(2);
 /// A reading waits for about so many votes in turn, so a quorum whose every vote is late is as stuck as one that stalls for that long.
 pub(crate) const VOTES_IN_TURN: u32 = 3;
 
+/// The round trips that it takes to time an author out and to give up its slot, under loss.
+pub(crate) const TRIPS_OF_A_DISMISSAL: u32 = 4;
+
 /// The certificates of each kind that end a node's absence. A slow disk signs one now and then.
 pub(crate) const VOTES_OWED: u8 = 4;
 
