@@ -212,8 +212,8 @@ pub enum BadInput {
     StaleTotal,
     /// The log has its number, and no receipt shows whether for this row.
     #[error(
-        "it is most likely saved, but its receipt is in archives that do not give it. Look for it with `tidewatch history` \
-         once they do"
+        "it may or may not be saved, since the receipt for its number is in archives that do not give it. Look for it with \
+         `tidewatch history` once they do"
     )]
     Unproved,
     /// It has a counter's total under an old date, for which the spool has another step or none.

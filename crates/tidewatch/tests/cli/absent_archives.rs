@@ -107,7 +107,7 @@ fn a_row_whose_receipt_only_the_archives_have_is_kept_aside_and_holds_up_no_floo
     let (start, mut gauge) = (site.get(0, "/v1/roster")["log_size"].take(), site.spawn(GAUGE));
     (0..100).for_each(|_| gauge.type_line("level=1"));
     gauge.type_line("level=5");
-    gauge.wait_until_said("most likely saved");
+    gauge.wait_until_said("may or may not be saved");
     eventually(|| format!("{:#?}", gauge.lines()), || (backlog(site)["waiting"] == 0).then_some(()));
     let logged = site.run(&format!("tail --once --from {start}"), "");
     assert_eq!(["level=1", "level=2", "level=5"].map(|it| logged.matches(it).count()), [100, 0, 1]);
