@@ -12,7 +12,7 @@ The shim had no state that two senders share: the sender decides a datagram's fa
 | Each sender gets a fixed part of the link | Not built. It is the very fairness that the protocol must earn |
 | Senders book time on each link in shared memory | Not built. Bookings come in the order of sending, so far senders would overtake near ones under overload. It also stops at one machine |
 | One router for the whole drill | Not built. Eighteen directions of 100 Mbit/s are too much for one thread |
-| **One router for each machine,** which owns the links that leave its sites | Built |
+| **One router for each machine,** which owns the links that leave its sites | Built, and [later replaced](#a-copy-of-the-links-on-each-machine) |
 
 The queues are one pure type, which the simulator runs between its windows. A seeded test shows that splitting the links between two owners changes no arrival.
 A router passes a datagram on as soon as it knows when that will be through, so its own lateness comes out of the scenario's delay. If its socket overflows, the drill fails, since the figure would be too low.
@@ -54,3 +54,29 @@ Ten nodes offer 3 Mbit/s for 12 readings a second, so nearly all of it is the ro
 The drill asked nodes for their status to learn the authors. A status waits for a roll call, and a roll call waits for the very nodes that were just frozen. So strikes came every 0.52 s where the file said 0.25, and nothing said so.
 Asking with `max-stale` would still have waited once in 3 s, and each question made traffic. A drill's node now tells its public state on a local socket, from the protocol's next step.
 A report gives `events_late_ms`, and a drill fails if that is over 3 s and a twentieth of the run. Figures for `sniper` and `siege` on real nodes from before this change are for half the stated rate.
+
+## A copy of the links on each machine
+
+At 1,000 nodes on 40 machines the routers had become the experiment. A datagram crossed up to nine of them, each one thread on a machine whose host withheld up to 60% of its time.
+They dropped 75,000 datagrams, and `ten-sites` took 4.3 s with them and 0.72 s without, on links that had no cap. Reading the code showed a further fault: a datagram that came 250 ms late found the queue "full" of those that had overtaken it.
+
+| Design | Verdict |
+|---|---|
+| No router where the way has no cap. The router is only told the length | Built. It is exact |
+| One router for each direction, perhaps on a machine of its own | Not built. Each pause of that machine would stop every backhaul, and its one tunnel would carry all that leaves any site. Routers with machines of their own had still dropped up to 5,600 |
+| The datagram goes straight, and a router sends only the verdict | Not built. The verdict meets the same pauses |
+| **Each machine has a copy of all queues, and tells the others what it has taken of each** | Built. A datagram makes one real trip, as it does with no sites, and a machine that pauses holds up only its own nodes |
+
+A tally gives all the time that a machine has ever taken of a link, so a lost one is made good by the next. Every byte is charged in every copy, and so a cap holds over any span much longer than a tally's trip.
+A tally goes out for each half millisecond of a link's time, at most every 5 ms, and less often while the queue is long. One that comes late first fills the time in which the link had seemed idle, or a stalled tunnel would pass for a burst.
+On one machine nothing is approximate. On many, the price is that a datagram does not see what other machines sent in the last few milliseconds. A seeded test measures that, with tallies that take 1 to 4 ms and of which 5% are lost.
+
+| Cap, queue | Offered | Arrived: one queue | 40 copies | Mean wait, ms: one queue | 40 copies |
+|---|---|--:|--:|--:|--:|
+| 20 Mbit/s, 250 ms | 6 Mbit/s | 100% | 100% | 0.5 | 0.5 |
+| | 15, in bursts of 60 ms | 100% | 100% | 37 | 32 |
+| | 40 | 64.3% | 65.2% | 231 | 227 |
+| 2 Mbit/s, 250 ms | 12, in bursts of 100 ms | 22.0% | 21.9% | 315 | 305 |
+| 20 Mbit/s, 50 ms | 30, in bursts of 100 ms | 68.3% | 69.8% | 43 | 40 |
+
+So the copies are milder by up to 10 ms of waiting and 2% of the datagrams. A report says what the routers lost, how long after its due time they passed each datagram on, and how late the tallies were.

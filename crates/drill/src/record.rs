@@ -17,7 +17,7 @@ pub type Millis = u32;
 /// The time of something that never happened, and the length of a wait that never ended.
 pub const NEVER_MS: Millis = Millis::MAX;
 
-const MAGIC: &[u8] = b"tidewatch record 6\n";
+const MAGIC: &[u8] = b"tidewatch record 7\n";
 
 /// One machine's share of a drill.
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -38,8 +38,10 @@ pub struct Record {
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     /// What those nodes used together, by second of the drill.
     pub seconds: Vec<Cost>,
-    /// What each direction of each backhaul was offered under load. Those of other machines have 0.
+    /// What this machine offered each direction of each backhaul under load.
     pub backhauls: Vec<Offered>,
+    /// What its router added of its own meanwhile.
+    pub routing: Routing,
     /// The events that struck here.
     pub firings: Vec<Firing>,
     /// How often each fault took place.
@@ -52,6 +54,48 @@ pub struct Record {
     pub cores_per_node: Option<f64>,
     /// The most by which an event struck later than the scenario says.
     pub events_late: Millis,
+}
+
+/// The faults of one machine's router, which are no part of the scenario.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Routing {
+    /// How long after they were due at their receivers it passed datagrams on.
+    pub datagrams: Lateness,
+    /// How much longer than the quickest real trip the other routers' tallies took.
+    pub tallies: Lateness,
+    /// The datagrams and tallies that it was too slow to read.
+    pub lost: u64,
+}
+
+/// How late some things were.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lateness {
+    /// All of them, late or not.
+    pub count: u64,
+    /// Those that were late by over 10 ms.
+    pub over_10_ms: u64,
+    /// The sum over all.
+    pub total_us: u64,
+    /// The worst.
+    pub most_us: u64,
+}
+
+impl Lateness {
+    /// Counts one more.
+    pub fn add(&mut self, late: Duration) {
+        let us = late.as_micros() as u64;
+        *self = self.with(Self { count: 1, over_10_ms: u64::from(us > 10_000), total_us: us, most_us: us });
+    }
+
+    /// Both together.
+    pub fn with(self, other: Self) -> Self {
+        Self {
+            count: self.count + other.count,
+            over_10_ms: self.over_10_ms + other.over_10_ms,
+            total_us: self.total_us + other.total_us,
+            most_us: self.most_us.max(other.most_us),
+        }
+    }
 }
 
 /// Why bytes are not a record.

@@ -148,7 +148,7 @@ fn a_chain_saves_through_a_restart_a_lost_disk_and_a_new_node() {
     assert_eq!(kept_promises(&report).faults["replace"], 1);
 }
 
-/// Three sites on two machines, so that one link is between two routers.
+/// Three sites on two machines, so that both use each link.
 #[test]
 fn backhauls_between_machines_are_shared_and_counted() {
     let (_turn, folder) = take_turn();
@@ -162,6 +162,7 @@ fn backhauls_between_machines_are_shared_and_counted() {
     // Each direction of a link joins 8 of the 30 ordered pairs of nodes.
     let share = report.backhaul_mbit_max.unwrap() / (6.0 * report.node.sent_kb_per_s * 8e-3);
     assert!((0.2..0.6).contains(&share), "{report}");
+    assert!(report.routers.is_some_and(|it| it.delay.count > 0 && it.tallies.count > 0), "{report}");
 }
 
 #[test]

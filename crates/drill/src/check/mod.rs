@@ -308,7 +308,12 @@ impl Checker {
         self.record.events_late = self.record.events_late.max(millis(late));
     }
 
-    /// What this machine's backhauls were offered under load.
+    /// What this machine's router added of its own under load.
+    pub fn routing(&mut self, routing: crate::record::Routing) {
+        self.record.routing = routing;
+    }
+
+    /// What this machine offered the backhauls under load.
     pub fn backhauls(&mut self, offered: Vec<Offered>) {
         self.record.backhauls = offered;
     }

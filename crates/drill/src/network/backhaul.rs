@@ -3,12 +3,16 @@
 //! A datagram for another site leaves its sender's uplink, and then waits its turn at each link on the way. Its delay and its
 //! loss come after the last of them, so even a datagram that never arrives has taken its share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{HEADER_BYTES, Network, Queue};
+use super::{HEADER_BYTES, Network, Queue, transmission_time};
+
+/// How long a link remembers when it was idle.
+const IDLE_MEMORY: Duration = Duration::from_secs(2);
 
 /// What is left of a datagram's way: the site that it has reached, and its receiver's.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,22 +45,87 @@ pub struct Offered {
 #[derive(Debug)]
 pub struct Backhauls<T> {
     /// Downstream and then upstream, for each link from the source on.
-    directions: Vec<(Queue, Offered)>,
+    pub(super) directions: Vec<Direction>,
     /// By when each reaches its next link, and then in the order in which they came.
-    waiting: BTreeMap<(Duration, u64), (Way, T)>,
+    waiting: BTreeMap<(Duration, u64), Work<T>>,
     serial: u64,
+}
+
+#[derive(Debug)]
+enum Work<T> {
+    Datagram(Way, T),
+    /// Time that another machine's datagrams have taken of the direction at this place.
+    Charge(usize, Duration),
+}
+
+#[derive(Debug, Clone, Default)]
+pub(super) struct Direction {
+    queue: Queue,
+    offered: Offered,
+    /// All the time that this machine's datagrams have taken of it.
+    pub(super) used: Duration,
+    /// When it had nothing to do lately, as far as this machine knows.
+    idle: VecDeque<Range<Duration>>,
+}
+
+impl Direction {
+    /// How long a datagram would wait.
+    pub(super) fn backlog(&self, now: Duration) -> Duration {
+        self.queue.free_at.saturating_sub(now)
+    }
+
+    fn idle_until(&mut self, at: Duration) {
+        if self.queue.free_at < at {
+            while self.idle.pop_front_if(|span| span.end + IDLE_MEMORY < at).is_some() {}
+            self.idle.push_back(std::mem::replace(&mut self.queue.free_at, at)..at);
+        }
+    }
+
+    /// When the datagram is through, unless the queue is full.
+    fn admit(&mut self, at: Duration, bytes: usize, (mbit, depth): (f64, Duration)) -> Option<Duration> {
+        if mbit > 0.0 {
+            self.idle_until(at);
+        }
+        let through = self.queue.admit(at, bytes, mbit, depth);
+        self.offered.bytes += (bytes + HEADER_BYTES) as u64;
+        match through {
+            Some(_) => self.used += transmission_time(bytes, mbit),
+            None => self.offered.dropped_bytes += (bytes + HEADER_BYTES) as u64,
+        }
+        through
+    }
+
+    /// News that comes late must not pass for a burst, so it first fills the times since `at` at which the link seemed idle.
+    fn charge(&mut self, at: Duration, mut time: Duration) {
+        self.idle_until(at);
+        let first = self.idle.partition_point(|span| span.end <= at);
+        for span in self.idle.range_mut(first..) {
+            let filled = time.min(span.end - span.start.max(at));
+            (span.end, time) = (span.end - filled, time - filled);
+        }
+        self.queue.free_at += time;
+    }
 }
 
 impl<T> Backhauls<T> {
     /// The idle links between so many sites.
     pub fn new(sites: usize) -> Self {
-        Self { directions: vec![Default::default(); 2 * (sites - 1)], waiting: BTreeMap::new(), serial: 0 }
+        Self { directions: vec![Direction::default(); 2 * (sites - 1)], waiting: BTreeMap::new(), serial: 0 }
     }
 
     /// Takes a datagram that reaches its next link `at`.
     pub fn enter(&mut self, at: Duration, way: Way, cargo: T) {
+        self.put(at, Work::Datagram(way, cargo));
+    }
+
+    /// Notes that another machine's datagrams took so much of a direction's time, from `at` on.
+    pub(super) fn charge(&mut self, at: Duration, direction: usize, time: Duration) {
+        self.put(at, Work::Charge(direction, time));
+    }
+
+    fn put(&mut self, at: Duration, work: Work<T>) {
         self.serial += 1;
-        self.waiting.insert((at, self.serial), (way, cargo));
+        self.waiting.insert((at, self.serial), work);
     }
 
     /// When the next datagram reaches a link.
@@ -64,34 +133,29 @@ impl<T> Backhauls<T> {
         self.waiting.first_key_value().map(|(&(at, _), _)| at)
     }
 
-    /// Queues all that reaches a link before `end`, in the order of time. A datagram comes out, with the time at which it is
-    /// through, once its way is over or has led to a site for which `is_here` is false.
-    pub fn run_until(
-        &mut self,
-        network: &Network,
-        end: Duration,
-        is_here: impl Fn(u16) -> bool,
-        mut come_out: impl FnMut(Duration, Way, T),
-    ) {
+    /// Queues all that reaches a link before `end`, in the order of time. A datagram comes out once it is in its last link's
+    /// queue, with the time at which it is through.
+    pub fn run_until(&mut self, network: &Network, end: Duration, mut come_out: impl FnMut(Duration, T)) {
         while let Some(first) = self.waiting.first_entry().filter(|first| first.key().0 < end) {
-            let ((at, _), (way, cargo)) = first.remove_entry();
-            let next = if way.goal > way.site { way.site + 1 } else { way.site - 1 };
-            let link = usize::from(next.min(way.site));
-            let (queue, offered) = &mut self.directions[2 * link + usize::from(next < way.site)];
-            let ((mbit, depth), bytes) = (network.backhaul(link), usize::from(way.bytes));
-            offered.bytes += (bytes + HEADER_BYTES) as u64;
-            let way = Way { site: next, ..way };
-            match queue.admit(at, bytes, mbit, depth) {
-                None => offered.dropped_bytes += (bytes + HEADER_BYTES) as u64,
-                Some(through) if way.is_over() || !is_here(next) => come_out(through, way, cargo),
-                Some(through) => self.enter(through, way, cargo),
+            match first.remove_entry() {
+                ((at, _), Work::Charge(direction, time)) => self.directions[direction].charge(at, time),
+                ((at, _), Work::Datagram(way, cargo)) => {
+                    let next = if way.goal > way.site { way.site + 1 } else { way.site - 1 };
+                    let link = usize::from(next.min(way.site));
+                    let direction = &mut self.directions[2 * link + usize::from(next < way.site)];
+                    match direction.admit(at, way.bytes.into(), network.backhaul(link)) {
+                        None => {}
+                        Some(through) if next == way.goal => come_out(through, cargo),
+                        Some(through) => self.enter(through, Way { site: next, ..way }, cargo),
+                    }
+                }
             }
         }
     }
 
     /// What each link was offered since this was last asked: downstream and then upstream, from the source on.
     pub fn take_offered(&mut self) -> Vec<Offered> {
-        self.directions.iter_mut().map(|(_, offered)| std::mem::take(offered)).collect()
+        self.directions.iter_mut().map(|direction| std::mem::take(&mut direction.offered)).collect()
     }
 }
 
@@ -119,7 +183,7 @@ mod tests {
                 backhauls.enter(at, Way { site, goal, bytes: BYTES }, flow);
             }
         }
-        backhauls.run_until(&network, Duration::MAX, |_| true, |_, _, flow| bits[flow] += 8e3);
+        backhauls.run_until(&network, Duration::MAX, |_, flow| bits[flow] += 8e3);
         (bits.map(|bits: f64| (bits / 1e7).round()), backhauls.take_offered())
     }
 
@@ -145,43 +209,20 @@ mod tests {
         let network = valley("sites=4, backhaul_mbit=1, backhaul_queue_ms=80", "").0;
         let (mut backhauls, mut times) = (Backhauls::new(4), Vec::new());
         (0..50).for_each(|_| backhauls.enter(Duration::ZERO, Way { site: 3, goal: 0, bytes: BYTES }, ()));
-        backhauls.run_until(&network, Duration::MAX, |_| true, |at, _, ()| times.push(at.as_millis()));
+        backhauls.run_until(&network, Duration::MAX, |at, ()| times.push(at.as_millis()));
         assert_eq!(times, Vec::from_iter((3..14).map(|turn| 8 * turn)));
     }
 
-    /// That is how many machines share one line of links.
     #[test]
-    fn links_that_are_split_between_two_owners_carry_just_the_same() {
-        let network = valley("sites=4, backhaul_mbit=3, backhaul_queue_ms=20", "").0;
-        for seed in 0..20 {
-            let arrivals = |owner: fn(u16) -> usize| {
-                let mut rng = ChaCha8Rng::seed_from_u64(seed);
-                let (mut owners, mut arrivals) = ([Backhauls::new(4), Backhauls::new(4)], Vec::new());
-                for number in 0..2000 {
-                    let (site, at) = (rng.random_range(0..4), Duration::from_secs_f64(rng.random()));
-                    let (goal, bytes) = ((site + rng.random_range(1..4)) % 4, rng.random_range(40..1200));
-                    owners[owner(site)].enter(at, Way { site, goal, bytes }, number);
-                }
-                while let Some((at, me)) = (0..2).filter_map(|me| Some((owners[me].deadline()?, me))).min() {
-                    let (mut out, end) = (Vec::new(), at + Duration::from_nanos(1));
-                    owners[me].run_until(
-                        &network,
-                        end,
-                        |site| owner(site) == me,
-                        |a, b, c| out.push((a, b, c)),
-                    );
-                    for (at, way, number) in out {
-                        match way.is_over() {
-                            true => arrivals.push((number, at)),
-                            false => owners[owner(way.site)].enter(at, way, number),
-                        }
-                    }
-                }
-                BTreeMap::from_iter(arrivals)
-            };
-            let whole = arrivals(|_| 0);
-            assert!((500..1900).contains(&whole.len()), "{} arrived", whole.len());
-            assert_eq!(arrivals(|site| usize::from(site >= 2)), whole);
+    fn late_news_of_another_machine_leaves_only_the_queue_that_it_would_have_left_in_time() {
+        let (network, ms) = (valley("sites=4, backhaul_mbit=8", "").0, Duration::from_millis);
+        for (taken, backlog) in [(80, 1), (120, 21)] {
+            let mut backhauls = Backhauls::new(4);
+            backhauls.enter(ms(1100), Way { site: 0, goal: 1, bytes: BYTES }, ());
+            backhauls.run_until(&network, Duration::MAX, |_, ()| {});
+            backhauls.charge(ms(1000), 0, ms(taken));
+            backhauls.run_until(&network, Duration::MAX, |_, ()| {});
+            assert_eq!(backhauls.directions[0].backlog(ms(1100)), ms(backlog));
         }
     }
 }

@@ -5,6 +5,7 @@
 //! [`Backhauls`] between sites.
 
 mod backhaul;
+mod tally;
 #[cfg(test)]
 mod tests;
 
@@ -15,6 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewatch_proof::NodeId;
 
 pub use self::backhaul::{Backhauls, Offered, Way};
+pub use self::tally::{Tallies, Tally};
 use crate::plan::{Fault, Faults};
 use crate::scenario::{Act, Effect, Scenario, Weather, WeatherChange};
 
@@ -101,6 +103,11 @@ impl Network {
     /// The way over the backhauls for a datagram of this length.
     pub fn way(&self, from: NodeId, to: NodeId, bytes: usize) -> Way {
         Way { site: self.site(from), goal: self.site(to), bytes: bytes as u16 }
+    }
+
+    /// Whether any link on that way has a cap.
+    pub fn is_capped(&self, way: Way) -> bool {
+        (way.site.min(way.goal)..way.site.max(way.goal)).any(|link| self.backhaul(link.into()).0 > 0.0)
     }
 
     /// Whether nothing passes from one node to another.

@@ -7,7 +7,7 @@ use tidewatch_proof::{NodeId, SensorId};
 use super::spans::Spans;
 use super::timeline::{Timeline, samples_after};
 use super::waits::{Waits, percentile, percentiles, tenths};
-use super::{Followers, Mark, NodeCost, Promises, Readings, Recovery, Report, Second};
+use super::{Followers, Mark, NodeCost, Promises, Readings, Recovery, Report, Routers, Second};
 use crate::check::identity;
 use crate::network::Offered;
 use crate::plan::Plan;
@@ -270,6 +270,7 @@ impl<'a> Drill<'a> {
             node: self.node_cost(),
             backhaul_mbit_max: self.backhaul_mbit_max(|offered| offered.bytes),
             backhaul_dropped_mbit_max: self.backhaul_mbit_max(|offered| offered.dropped_bytes),
+            routers: Routers::measure(self.records.iter().map(|record| record.routing)),
             catch_up_s_max: catch_ups.max().map(|time| f64::from(time) / 1e3),
             recovery: expect
                 .quorum_at
@@ -330,7 +331,9 @@ impl<'a> Drill<'a> {
     }
 
     fn backhaul_mbit_max(&self, bytes: fn(&Offered) -> u64) -> Option<f64> {
-        let most = self.records.iter().flat_map(|record| &record.backhauls).map(bytes).max()?;
+        let sum =
+            |place| self.records.iter().filter_map(|it| it.backhauls.get(place)).map(bytes).sum::<u64>();
+        let most = (0..self.records.iter().map(|it| it.backhauls.len()).max()?).map(sum).max()?;
         Some((most as f64 * 8e-3 / self.scenario.seconds).round() / 1e3)
     }
 

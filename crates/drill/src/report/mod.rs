@@ -5,6 +5,7 @@ mod followers;
 mod html;
 mod judge;
 mod recovery;
+mod routers;
 mod spans;
 mod summary;
 mod timeline;
@@ -18,6 +19,7 @@ pub use self::breakdown::{Breakdown, Cause};
 pub use self::followers::Followers;
 pub use self::judge::judge;
 pub use self::recovery::Recovery;
+pub use self::routers::{Late, Routers};
 pub(crate) use self::waits::percentile;
 use crate::record::Millis;
 pub use crate::record::NEVER_MS;
@@ -85,6 +87,9 @@ pub struct Report {
     /// The most that any of them dropped for lack of room, likewise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backhaul_dropped_mbit_max: Option<f64>,
+    /// What the drill's routers added of their own, if real datagrams crossed a link with a cap.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub routers: Option<Routers>,
     /// The longest time from a node's return until it was level, if any returned.
     pub catch_up_s_max: Option<f64>,
     /// How the valley came back, if the scenario says when an outage ends.

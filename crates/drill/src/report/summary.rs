@@ -62,6 +62,9 @@ impl Display for Report {
         if let Some((offered, dropped)) = self.backhaul_mbit_max.zip(self.backhaul_dropped_mbit_max) {
             writeln!(out, "  backhauls are offered up to {offered} Mbit/s, and drop up to {dropped}")?;
         }
+        if let Some(routers) = self.routers {
+            writeln!(out, "  routers   {routers}")?;
+        }
         if !self.faults.is_empty() {
             let faults: Vec<_> = self.faults.iter().map(|(name, count)| format!("{name} {count}")).collect();
             writeln!(out, "  faults    {}", faults.join(", "))?;

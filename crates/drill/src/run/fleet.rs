@@ -21,6 +21,7 @@ use super::process::{Beats, Process};
 use super::router::Router;
 use crate::network::Offered;
 use crate::plan::{Fault, Faults, Newcomer};
+use crate::record::Routing;
 use crate::scenario::{Act, Effect, Scenario};
 
 /// For this long before a power cut no sync completes, so that it catches nodes in mid-write.
@@ -104,11 +105,9 @@ impl Fleet {
             machine,
             start_count: 0,
             acts,
-            routers: machines.routers(scenario),
+            router: (scenario.network.sites > 1).then(|| machines.router()),
         };
-        let addresses = [machines.router(), machines.listen_at(machines.router().port())];
-        let router = (part.routers.len() > 1)
-            .then(|| Router::start(scenario, machine, addresses, part.routers.clone()));
+        let router = part.router.map(|_| Router::start(scenario, machines));
         Ok(Self {
             members,
             newcomers: BTreeMap::new(),
@@ -269,8 +268,8 @@ impl Fleet {
         self.members.iter().map(|(&node, member)| (node, member.beats.take())).collect()
     }
 
-    /// What this machine's backhauls were offered since the last call, and how many datagrams their router was too slow for.
-    pub(super) fn take_backhauls(&mut self) -> (Vec<Offered>, u64) {
+    /// What this machine offered the backhauls since the last call, and what its router added of its own.
+    pub(super) fn take_backhauls(&mut self) -> (Vec<Offered>, Routing) {
         self.router.as_mut().map(Router::take_counts).unwrap_or_default()
     }
 

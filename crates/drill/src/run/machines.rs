@@ -100,15 +100,9 @@ impl Machines {
         self.routers[self.index]
     }
 
-    /// The router of each of the network's sites, which is that of the machine with the site's first node.
-    pub(super) fn routers(&self, scenario: &Scenario) -> Vec<SocketAddr> {
-        let nodes = self.addresses.len();
-        let mut routers = Vec::new();
-        for (machine, &router) in self.routers.iter().enumerate() {
-            let last = share(machine, self.count(), nodes).end - 1;
-            routers.resize(usize::from(scenario.site_at(last)) + 1, router);
-        }
-        routers
+    /// Every machine's router.
+    pub(super) fn routers(&self) -> &[SocketAddr] {
+        &self.routers
     }
 
     pub(super) fn hosts(&self) -> &[SocketAddr] {

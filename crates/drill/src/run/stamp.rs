@@ -7,14 +7,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::time::{ClockId, clock_gettime};
 use tidewatch_proof::NodeId;
 
-use crate::network::Way;
+use crate::network::{Tally, Way};
 
 /// What follows the [`Stamp`] of a datagram that goes to a router.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Label {
-    pub(super) way: Way,
-    /// The receiver, and the delay after the last link. A datagram that is lost there has neither, nor any bytes.
-    pub(super) arrival: Option<(SocketAddr, u32)>,
+pub(super) enum Label {
+    /// From one of its own machine's nodes.
+    Cargo {
+        way: Way,
+        /// The receiver, and the delay after the last link. A datagram that is only to be counted has neither, nor any bytes.
+        arrival: Option<(SocketAddr, u32)>,
+    },
+    /// From another machine's router.
+    Tally(Tally),
 }
 
 /// Two machines' clocks are taken to drift apart by at most one part in this many.
@@ -24,8 +29,8 @@ const DRIFT_PARTS: i64 = 5000;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Stamp {
     pub(super) from: NodeId,
-    /// That node's address, if a router has passed the datagram on.
-    pub(super) source: Option<SocketAddr>,
+    /// That node's port, if its machine's router has passed the datagram on.
+    pub(super) port: Option<u16>,
     pub(super) machine: u16,
     /// On that machine's steady clock.
     pub(super) sent_us: i64,
@@ -46,7 +51,7 @@ struct Lead {
 impl Stamp {
     /// For a datagram that leaves this machine now, and is due after `hold`.
     pub(super) fn new(from: NodeId, machine: u16, hold: Duration) -> Self {
-        Self { from, source: None, machine, sent_us: machine_time_us(), hold_us: micros(hold) }
+        Self { from, port: None, machine, sent_us: machine_time_us(), hold_us: micros(hold) }
     }
 
     /// Replaces `stamped` with this stamp, the label if the datagram goes to a router, and the datagram.

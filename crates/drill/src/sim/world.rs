@@ -177,18 +177,13 @@ impl World {
         for (at, way, crossing) in self.sites.iter_mut().flat_map(|site| site.post.crossings.drain(..)) {
             self.backhauls.enter(at, way, crossing);
         }
-        self.backhauls.run_until(
-            &self.network,
-            self.now,
-            |_| true,
-            |through, _, Crossing { from, arrival }| {
-                if let Some((to, delay, content)) = arrival {
-                    let post = &mut self.sites[from.index()].post;
-                    post.send(through, to, through + delay, content);
-                    self.idle_until = self.idle_until.min(post.earliest);
-                }
-            },
-        );
+        self.backhauls.run_until(&self.network, self.now, |through, Crossing { from, arrival }| {
+            if let Some((to, delay, content)) = arrival {
+                let post = &mut self.sites[from.index()].post;
+                post.send(through, to, through + delay, content);
+                self.idle_until = self.idle_until.min(post.earliest);
+            }
+        });
         self.idle_until = self.idle_until.min(self.backhauls.deadline().unwrap_or(Duration::MAX));
     }
 

@@ -97,13 +97,15 @@ impl Conductor {
         let busy = CoreTime::now().busy_since(cores);
         let cores_per_node =
             std::thread::available_parallelism()?.get() as f64 / self.stage.here.len() as f64;
-        let (offered, overruns) = self.stage.fleet.take_backhauls();
+        let (offered, routing) = self.stage.fleet.take_backhauls();
         self.recorder.tell(move |checker, _| {
             checker.host(busy, cores_per_node);
             checker.backhauls(offered);
-            if overruns > 0 {
+            checker.routing(routing);
+            if routing.lost > 0 {
                 checker.failure(format!(
-                    "a router was too slow for {overruns} datagrams, so the backhauls' figures are too low"
+                    "a router was too slow for {} datagrams, so the backhauls' figures are too low",
+                    routing.lost
                 ));
             }
         });
