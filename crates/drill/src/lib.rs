@@ -5,7 +5,7 @@
 //! simulator suffer the same things. Both run the same [`liars`].
 //!
 //! The [`load`] says what sensors sign, and a [`radio`] may carry it. On each machine, [`check`] holds what clients saw against the
-//! promises and leaves a [`record`]; the [`report`] judges all the records together. [`run`] does
+//! promises and leaves a [`record`]; the [`report`] judges all the records together, and tells from their [`trace`] where the time went. [`run`] does
 //! all this to real processes. The [`demo`] runs the same nodes, and leaves the faults to a person.
 
 pub mod check;
@@ -22,3 +22,4 @@ pub mod report;
 pub mod run;
 pub mod scenario;
 pub mod sim;
+pub mod trace;

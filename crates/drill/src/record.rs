@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::{Hash, NodeId, SensorId};
 
 use crate::network::Offered;
+use crate::trace::Trace;
 
 /// Milliseconds since the load's start.
 pub type Millis = u32;
@@ -50,10 +51,14 @@ pub struct Record {
     pub violations: Vec<Violation>,
     /// The share of this machine's cores in use.
     pub host_cpu_busy: f64,
+    /// The share of their time that its host gave to other guests.
+    pub host_cpu_stolen: f64,
     /// Its cores for each of its nodes, unless it is simulated.
     pub cores_per_node: Option<f64>,
     /// The most by which an event struck later than the scenario says.
     pub events_late: Millis,
+    /// What its correct nodes did.
+    pub trace: Trace,
 }
 
 /// The faults of one machine's router, which are no part of the scenario.

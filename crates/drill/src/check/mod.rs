@@ -29,6 +29,7 @@ use crate::record::{
 };
 use crate::report::percentile;
 use crate::scenario::Scenario;
+use crate::trace::{Moment, Slip};
 
 /// The nodes on which `seen_ms` is measured, at most.
 const WATCHED_MAX: usize = 16;
@@ -301,6 +302,16 @@ impl Checker {
     pub fn host(&mut self, share: f64, cores_per_node: f64) {
         self.record.cores_per_node = Some(cores_per_node);
         self.record.host_cpu_busy = if share.is_finite() { share } else { 0.0 };
+    }
+
+    /// The share of this machine's time under load that its host withheld.
+    pub fn stolen(&mut self, share: f64) {
+        self.record.host_cpu_stolen = if share.is_finite() { share } else { 0.0 };
+    }
+
+    /// Keeps a correct node's slip for the report. The load began at `origin` by its clock. No check rests on it.
+    pub fn traced(&mut self, slip: Slip, origin: Moment) {
+        self.record.trace.add(slip, origin);
     }
 
     /// An event struck so long after the scenario says.

@@ -6,6 +6,7 @@ use tidewatch_proof::{NodeId, SensorId};
 
 use super::spans::Spans;
 use super::timeline::{Timeline, samples_after};
+use super::timing::Timing;
 use super::waits::{Waits, percentile, percentiles, tenths};
 use super::{Followers, Mark, NodeCost, Promises, Readings, Recovery, Report, Routers, Second};
 use crate::check::identity;
@@ -282,6 +283,7 @@ impl<'a> Drill<'a> {
             excuse: expect.excuse.clone(),
             marks: self.marks(),
             series: self.series(&mut saved_waits, &mut seen_waits),
+            timing: Timing::measure(self.scenario, self.records),
         }
     }
 

@@ -9,6 +9,7 @@ mod routers;
 mod spans;
 mod summary;
 mod timeline;
+pub mod timing;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ pub use self::followers::Followers;
 pub use self::judge::judge;
 pub use self::recovery::Recovery;
 pub use self::routers::{Late, Routers};
+use self::timing::Timing;
 pub(crate) use self::waits::percentile;
 use crate::record::Millis;
 pub use crate::record::NEVER_MS;
@@ -109,6 +111,9 @@ pub struct Report {
     pub marks: Vec<Mark>,
     /// The drill second by second.
     pub series: Vec<Second>,
+    /// Where the time went, if the nodes were traced and sealed anything under load.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<Timing>,
 }
 
 /// Counts of honest readings.

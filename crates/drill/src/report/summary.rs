@@ -45,6 +45,9 @@ impl Display for Report {
         writeln!(out, "\n  a node    {}", self.node)?;
         if let Some(cores) = self.cores_per_node {
             write!(out, "  machines  {cores:.2} cores a node, {:.0}% busy", self.host_cpu_busy * 100.0)?;
+            if let Some([median, worst]) = self.timing.as_ref().map(|it| it.stolen_percent) {
+                write!(out, ", {median:.0}% withheld by their hosts (worst {worst:.0}%)")?;
+            }
             writeln!(out, ", events up to {} late", Wait(self.events_late_ms))?;
         }
         let NodeCost {

@@ -106,6 +106,7 @@ impl Fleet {
             start_count: 0,
             acts,
             router: (scenario.network.sites > 1).then(|| machines.router()),
+            is_traced: false,
         };
         let router = part.router.map(|_| Router::start(scenario, machines));
         Ok(Self {
@@ -120,6 +121,11 @@ impl Fleet {
             router: router.transpose()?,
             scratch,
         })
+    }
+
+    /// Has the correct nodes that start from now on put a trace in their beats, which must then be taken.
+    pub(super) fn trace(&mut self) {
+        self.part.is_traced = true;
     }
 
     /// The folder that holds the nodes' files.

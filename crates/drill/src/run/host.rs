@@ -6,6 +6,7 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 #[derive(Clone, Copy, Default)]
 pub(super) struct CoreTime {
     idle: u64,
+    stolen: u64,
     all: u64,
 }
 
@@ -21,15 +22,24 @@ impl CoreTime {
         1.0 - self.idle.saturating_sub(then.idle) as f64 / self.all.saturating_sub(then.all) as f64
     }
 
+    /// The share of that time in which a virtual machine's host ran something else, though the cores had work.
+    pub(super) fn stolen_since(self, then: Self) -> f64 {
+        self.stolen.saturating_sub(then.stolen) as f64 / self.all.saturating_sub(then.all) as f64
+    }
+
     /// A core's columns are user, nice, system, idle, iowait, irq, softirq and steal.
     fn parse(stat: &str, is_ours: impl Fn(usize) -> bool) -> Self {
         let core = |line: &str| {
             let (core, ticks) = line.strip_prefix("cpu")?.split_once(' ')?;
             core.parse().ok().filter(|&core| is_ours(core))?;
             let ticks: Vec<u64> = ticks.split(' ').take(8).map_while(|ticks| ticks.parse().ok()).collect();
-            Some((ticks.get(3..5)?.iter().sum::<u64>(), ticks.iter().sum::<u64>()))
+            Some((ticks.get(3..5)?.iter().sum::<u64>(), *ticks.get(7)?, ticks.iter().sum::<u64>()))
         };
-        let add = |sum: Self, (idle, all)| Self { idle: sum.idle + idle, all: sum.all + all };
+        let add = |sum: Self, (idle, stolen, all)| Self {
+            idle: sum.idle + idle,
+            stolen: sum.stolen + stolen,
+            all: sum.all + all,
+        };
         stat.lines().filter_map(core).fold(Self::default(), add)
     }
 }
@@ -37,6 +47,12 @@ impl CoreTime {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_time_that_a_host_withholds_is_counted() {
+        let time = CoreTime::parse("cpu0 40 0 10 20 0 0 0 30 0 0", |_| true);
+        assert_eq!(time.stolen_since(CoreTime::default()), 0.3);
+    }
 
     #[test]
     fn idle_cores_that_the_drill_may_not_use_do_not_hide_that_it_is_starved() {

@@ -213,7 +213,9 @@ impl Stage {
 
         let acts = plan.acts();
         let correct = fleet::ids(machines.here()).filter(|node| acts[node.index()].is_none()).collect();
-        let fleet = Fleet::new(scenario, valley, machines, acts, Scratch::new(&options.data, options.keep)?)?;
+        let mut fleet =
+            Fleet::new(scenario, valley, machines, acts, Scratch::new(&options.data, options.keep)?)?;
+        fleet.trace();
         if options.keep {
             progress.say(&format!("keeping their files in {}", fleet.folder().display()));
         }

@@ -132,9 +132,10 @@ impl Beats {
         std::mem::take(&mut self.lock().total)
     }
 
-    fn add(&self, Beat { usage, lies }: Beat) {
+    fn add(&self, Beat { usage, lies, slips }: Beat) {
         let Sum { total, paused } = &mut *self.lock();
         total.lies += lies;
+        total.slips.extend(slips);
         total.usage.up += usage.up.saturating_sub(std::mem::take(paused));
         total.usage.cpu += usage.cpu;
         total.usage.sent_bytes += usage.sent_bytes;

@@ -179,6 +179,9 @@ pub struct Overrides {
     /// Use this many sensors
     #[arg(long, value_name = "N")]
     pub sensors: Option<usize>,
+    /// Keep the load up for this long
+    #[arg(long, value_name = "N")]
+    pub seconds: Option<f64>,
     /// Use this seed
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
@@ -226,6 +229,7 @@ impl Scenario {
         }
         replace(&mut scenario.nodes, overrides.nodes, "nodes", names);
         replace(&mut scenario.load.sensors, overrides.sensors, "sensors", names);
+        replace(&mut scenario.seconds, overrides.seconds, "seconds", names);
         replace(&mut scenario.seed, overrides.seed, "seed", names);
         replace(&mut scenario.lanes, overrides.lanes.map(Some), "lanes", names);
         replace(&mut scenario.pace_ms, overrides.pace_ms.map(Some), "pace_ms", names);

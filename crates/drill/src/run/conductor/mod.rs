@@ -14,6 +14,7 @@ use tidewatch_proof::NodeId;
 pub(super) use self::changes::Authority;
 use super::Stage;
 use super::host::CoreTime;
+use super::node::moment_of;
 use super::readers::Readers;
 use super::recorder::Recorder;
 use super::sensors::Cues;
@@ -94,12 +95,13 @@ impl Conductor {
                 Step::End(fault) => self.end(&fault)?,
             }
         }
-        let busy = CoreTime::now().busy_since(cores);
+        let (busy, stolen) = (CoreTime::now().busy_since(cores), CoreTime::now().stolen_since(cores));
         let cores_per_node =
             std::thread::available_parallelism()?.get() as f64 / self.stage.here.len() as f64;
         let (offered, routing) = self.stage.fleet.take_backhauls();
         self.recorder.tell(move |checker, _| {
             checker.host(busy, cores_per_node);
+            checker.stolen(stolen);
             checker.backhauls(offered);
             checker.routing(routing);
             if routing.lost > 0 {
@@ -168,12 +170,16 @@ impl Conductor {
         self.note_deaths()?;
         self.tend_changes()?;
         self.send_rates.clear();
+        let origin = moment_of(self.recorder.instant(Duration::ZERO));
         for (node, beat) in self.stage.fleet.take_beats() {
             let rate = beat.usage.sent_bytes as f64 / beat.usage.up.as_secs_f64();
             self.send_rates.insert(node, rate as u64);
             match self.plan.liars()[node.index()] {
                 Some(liar) => self.recorder.tell(move |checker, _| checker.fault(liar.act.name(), beat.lies)),
-                None => self.recorder.tell(move |checker, _| checker.usage(node, at, beat.usage)),
+                None => self.recorder.tell(move |checker, _| {
+                    checker.usage(node, at, beat.usage);
+                    beat.slips.into_iter().for_each(|slip| checker.traced(slip, origin));
+                }),
             }
         }
         let up = self.send_rates.keys().filter(|&&node| !self.plan.faults().is_absent(node)).count();

@@ -17,6 +17,9 @@ pub(super) struct Meter {
     pub(super) uplink_dropped_bytes: AtomicU64,
     pub(super) downlink_dropped_bytes: AtomicU64,
     pub(super) disk_bytes: AtomicU64,
+    /// These two are never reset: the processor time of sending, and the time in syncs.
+    pub(super) sending_us: AtomicU64,
+    pub(super) syncing_us: AtomicU64,
 }
 
 /// The totals at the last reading of a [`Meter`].

@@ -18,7 +18,8 @@ use crate::sim::event::Event;
 use crate::sim::meter::Meter;
 use crate::sim::open_keys::{OpenKeys, datagram_bytes};
 use crate::sim::post::{Content, Crossing, Ends, Evidence, Post};
-use crate::sim::traffic::{Traffic, kind};
+use crate::sim::traffic::Traffic;
+use crate::trace::kind;
 
 /// What a node has sent, counted before any of it is lost.
 #[derive(Default)]
