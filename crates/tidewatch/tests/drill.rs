@@ -29,6 +29,8 @@ fn smoke_keeps_its_promises_and_leaves_nothing() {
     assert!(
         report.node.cpu_ms_per_s > 0.0 && report.node.sent_kb_per_s > 0.0 && report.node.rss_mb_max > 0.0
     );
+    let timing = report.timing.unwrap();
+    assert!(timing.shares.computing > 0.0 && timing.typical_reading.to_close >= 10, "{timing}");
     assert!(fs::read_to_string(page).unwrap().contains("<svg"));
     assert_eq!(leftovers(&folder), 0);
 }
@@ -52,6 +54,8 @@ fn two_machines_inject_every_event_and_are_judged_together() {
     judge(&records).unwrap();
     let report = kept_promises(&report);
     assert!(report.faults.len() >= 14 && report.faults.values().all(|&count| count > 0), "{report}");
+    let timing = report.timing.unwrap();
+    assert!(timing.bytes[0].across_mbit.iter().all(|&mbit| mbit > 0.0), "both are traced: {timing}");
 }
 
 #[test]

@@ -22,7 +22,7 @@ use self::ledger::{Ledger, name};
 use self::sightings::BySensor;
 pub(crate) use self::sightings::Sightings;
 use crate::network::Offered;
-use crate::plan::Fault;
+use crate::plan::{Fault, Liar};
 pub use crate::record::Promise;
 use crate::record::{
     Absence, Cost, Fate, Firing, Last, Millis, NEVER_MS, NodeRecord, Record, Sample, millis,
@@ -307,6 +307,13 @@ impl Checker {
     /// The share of this machine's time under load that its host withheld.
     pub fn stolen(&mut self, share: f64) {
         self.record.host_cpu_stolen = if share.is_finite() { share } else { 0.0 };
+    }
+
+    /// Keeps for the report who lies, which the scenario alone does not say.
+    pub fn cast(&mut self, liars: &[Option<Liar>]) {
+        let liars = (0..).map(NodeId).zip(liars);
+        self.record.trace.liars =
+            liars.filter_map(|(node, liar)| Some((node, millis(liar.as_ref()?.from) as Moment))).collect();
     }
 
     /// Keeps a correct node's slip for the report. The load began at `origin` by its clock. No check rests on it.

@@ -10,6 +10,9 @@ use std::time::Duration;
 use tidewatch_proof::{Entry, NodeId, NodeSignature, Signers, VoteSignature};
 use tidewatch_protocol::Keys;
 
+use crate::trace::tap::Clocks;
+use crate::trace::{Moment, Spent};
+
 /// To send a datagram, or to receive one.
 const DATAGRAM_NS: u64 = 5_000;
 /// What that costs a virtual machine besides, outside the node.
@@ -68,6 +71,17 @@ impl Meter {
     /// All the processor time used so far.
     pub(super) fn spent(&self) -> Duration {
         Duration::from_nanos((self.spent_ns.load(Relaxed) as f64 * self.factor) as u64)
+    }
+}
+
+/// Sending counts as computing, and syncs are not timed.
+impl Clocks for Arc<Meter> {
+    fn moment(&self, now: Duration) -> Moment {
+        now.as_millis() as Moment
+    }
+
+    fn spent(&mut self) -> Spent {
+        [Meter::spent(self).as_micros() as u64, 0, 0, 0]
     }
 }
 

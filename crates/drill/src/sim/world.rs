@@ -209,6 +209,7 @@ impl World {
         if !self.authority.is_done() {
             self.checker.violation(Promise::Timely, "a change of the roster was never seen through");
         }
+        self.checker.cast(self.plan.liars());
         let mut report = report::judge(&self.scenario, &[self.checker.finish()]);
         report.kind = "sim".into();
         let is_excused = |signed: Duration| {
@@ -309,6 +310,10 @@ impl World {
             let (usage, traffic) = site.host.take_usage(self.now).unwrap_or_default();
             *sent = usage.sent_bytes;
             self.checker.usage(site.post.me, at, usage);
+            site.host
+                .slips
+                .try_iter()
+                .for_each(|slip| self.checker.traced(slip, self.options.warm_up.as_millis() as _));
             if let Some(liar) = site.host.liar {
                 self.checker.fault(liar.act.name(), site.host.cue.take_lies());
             } else if !at.is_zero() && at <= self.scenario.duration() {

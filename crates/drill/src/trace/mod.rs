@@ -35,6 +35,8 @@ pub struct Trace {
     pub offices: BTreeMap<(u32, Lane, Term), Office>,
     /// Their sums, by second of the load.
     pub seconds: BTreeMap<i32, Tally>,
+    /// The valley's liars, and when each begins.
+    pub liars: BTreeMap<NodeId, Moment>,
 }
 
 /// What one node did since its last slip.
@@ -177,6 +179,7 @@ impl Trace {
 
     /// Takes in another machine's.
     pub(crate) fn merge(&mut self, other: &Self) {
+        self.liars.extend(&other.liars);
         other.rounds.iter().for_each(|(&number, it)| self.rounds.entry(number).or_default().merge(it));
         other.ways.iter().for_each(|(&reading, &it)| self.ways.entry(reading).or_default().merge(it));
         other.offices.iter().for_each(|(&term, &it)| self.offices.entry(term).or_insert(it).merge(it));

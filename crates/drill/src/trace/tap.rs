@@ -28,6 +28,7 @@ pub(crate) trait Clocks: Send + 'static {
 }
 
 /// What it takes to trace one node, through all its epochs.
+#[derive(Clone)]
 pub(crate) struct Tap {
     node: NodeId,
     sample: Sample,

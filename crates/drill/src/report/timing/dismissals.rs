@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::NodeId;
 
-use crate::plan::Plan;
 use crate::record::{Millis, Record, millis};
 use crate::scenario::Scenario;
 use crate::trace::Trace;
@@ -39,11 +38,10 @@ pub enum Dismissed {
 }
 
 pub(super) fn list(trace: &Trace, scenario: &Scenario, records: &[Record]) -> Vec<Dismissal> {
-    let plan = Plan::new(scenario, None);
     let judge = |node: NodeId, at: Millis| {
         let mut absences = records.iter().filter_map(|it| it.nodes.get(&node)).flat_map(|it| &it.absences);
-        match plan.liars().get(node.index()).copied().flatten() {
-            Some(liar) if millis(liar.from) <= at => Dismissed::Lying,
+        match trace.liars.get(&node) {
+            Some(&from) if from as Millis <= at => Dismissed::Lying,
             _ if absences.any(|it| it.from <= at && at < it.until.saturating_add(RETURN_MS)) => {
                 Dismissed::Away
             }

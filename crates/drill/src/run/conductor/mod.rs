@@ -56,6 +56,8 @@ impl Conductor {
         recorder: Recorder,
         readers: Readers,
     ) -> Self {
+        let cast = plan.liars().to_vec();
+        recorder.tell(move |checker, _| checker.cast(&cast));
         let liars =
             plan.liars().iter().zip(0..).filter_map(|(liar, id)| Some((liar.as_ref()?.from, NodeId(id))));
         let mut sleepers: Vec<_> = liars.collect();

@@ -7,6 +7,7 @@ mod wire;
 
 use std::error::Error;
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use rand::Rng;
@@ -34,6 +35,8 @@ use crate::plan::{Faults, Liar, Newcomer};
 use crate::scenario::{Effect, Scenario};
 use crate::sim::clock::time_of_day;
 use crate::sim::post::Asked;
+use crate::trace::Slip;
+use crate::trace::tap::Tap;
 
 /// A node that is killed gets this many more writes and syncs at most, so it dies amid its writes.
 const LAST_OPERATIONS_MAX: u64 = 8;
@@ -94,6 +97,8 @@ pub(super) struct Host {
     sent: Sent,
     /// The time up, the processor time and the bytes written, as far as they have been reported.
     reported: (Duration, Duration, u64),
+    tap: Option<Tap>,
+    pub(super) slips: Receiver<Slip>,
 }
 
 /// Gives each epoch's machine its keys, and its act if it lies.
@@ -103,6 +108,7 @@ struct Cast {
     meter: Arc<Meter>,
     band: Arc<Band>,
     cue: Cue,
+    tap: Option<Tap>,
 }
 
 impl epoch::Host for Cast {
@@ -111,7 +117,10 @@ impl epoch::Host for Cast {
     }
 
     fn wrap(&mut self, engine: Box<dyn Engine>, setup: &Setup, roster: &Roster) -> Box<dyn Engine> {
-        liars::wrap(engine, setup, &Arc::new(self.band.under(roster)), &self.cue)
+        match &self.tap {
+            Some(tap) => tap.around(engine, roster, self.meter.clone()),
+            None => liars::wrap(engine, setup, &Arc::new(self.band.under(roster)), &self.cue),
+        }
     }
 }
 
@@ -128,7 +137,10 @@ impl Host {
         let (disk, params) = (MemoryDisk::new(), signatures.roster.params());
         let public = signatures.roster.nodes()[me.index() % params.nodes].keys;
         Store::create(disk.clone(), Owner::numbered(&params, me))?;
+        let (post, slips) = channel();
         Ok(Self {
+            tap: (options.timing && liar.is_none()).then(|| Tap::new(scenario, me, band.acts(), post)),
+            slips,
             disk,
             liar,
             cue: Cue::default(),
@@ -415,6 +427,7 @@ impl Host {
                 meter: self.meter.clone(),
                 band: self.band.clone(),
                 cue: self.cue.clone(),
+                tap: self.tap.clone(),
             }),
             entropy: self.rng.random(),
         };

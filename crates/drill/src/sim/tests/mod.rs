@@ -17,6 +17,7 @@ mod radio;
 mod regressions;
 mod sites;
 mod skims;
+mod timing;
 
 use std::num::NonZero;
 
