@@ -22,7 +22,7 @@ use self::ledger::{Ledger, name};
 use self::sightings::BySensor;
 pub(crate) use self::sightings::Sightings;
 use crate::network::Offered;
-use crate::plan::{Fault, Liar};
+use crate::plan::Fault;
 pub use crate::record::Promise;
 use crate::record::{
     Absence, Cost, Fate, Firing, Last, Millis, NEVER_MS, NodeRecord, Record, Sample, millis,
@@ -310,10 +310,8 @@ impl Checker {
     }
 
     /// Keeps for the report who lies, which the scenario alone does not say.
-    pub fn cast(&mut self, liars: &[Option<Liar>]) {
-        let liars = (0..).map(NodeId).zip(liars);
-        self.record.trace.liars =
-            liars.filter_map(|(node, liar)| Some((node, millis(liar.as_ref()?.from) as Moment))).collect();
+    pub fn cast(&mut self, liars: &[(Duration, NodeId)]) {
+        self.record.trace.liars = liars.iter().map(|&(from, node)| (node, millis(from) as Moment)).collect();
     }
 
     /// Keeps a correct node's slip for the report. The load began at `origin` by its clock. No check rests on it.

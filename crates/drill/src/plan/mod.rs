@@ -129,6 +129,11 @@ impl Plan {
         &self.liars
     }
 
+    /// When each liar begins.
+    pub fn cues(&self) -> Vec<(Duration, NodeId)> {
+        self.liars.iter().zip(0..).filter_map(|(liar, id)| Some((liar.as_ref()?.from, NodeId(id)))).collect()
+    }
+
     /// Each node's act, if it has one.
     pub fn acts(&self) -> Vec<Option<Act>> {
         self.liars.iter().map(|liar| liar.map(|liar| liar.act)).collect()

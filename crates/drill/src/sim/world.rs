@@ -209,7 +209,7 @@ impl World {
         if !self.authority.is_done() {
             self.checker.violation(Promise::Timely, "a change of the roster was never seen through");
         }
-        self.checker.cast(self.plan.liars());
+        self.checker.cast(&self.plan.cues());
         let mut report = report::judge(&self.scenario, &[self.checker.finish()]);
         report.kind = "sim".into();
         let is_excused = |signed: Duration| {

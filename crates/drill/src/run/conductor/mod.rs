@@ -56,11 +56,8 @@ impl Conductor {
         recorder: Recorder,
         readers: Readers,
     ) -> Self {
-        let cast = plan.liars().to_vec();
+        let (cast, mut sleepers) = (plan.cues(), plan.cues());
         recorder.tell(move |checker, _| checker.cast(&cast));
-        let liars =
-            plan.liars().iter().zip(0..).filter_map(|(liar, id)| Some((liar.as_ref()?.from, NodeId(id))));
-        let mut sleepers: Vec<_> = liars.collect();
         sleepers.sort_unstable_by(|a, b| b.cmp(a));
         let (nodes, load_end) = (scenario.nodes, scenario.duration());
         Self {
