@@ -24,6 +24,9 @@ pub type Moment = i32;
 /// What stands for the whole in [`Passage::shares`].
 pub(crate) const WHOLE: f64 = 10_000.0;
 
+/// The steps in which the lateness of timers is counted. The last takes all the rest.
+pub const LATE_MS: [u32; 16] = [1, 2, 3, 5, 7, 10, 15, 20, 30, 50, 70, 100, 200, 500, 1000, u32::MAX];
+
 /// All that one machine's correct nodes did.
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Trace {
@@ -148,6 +151,8 @@ pub struct Tally {
     pub patience_ms: f32,
     /// Waiting for a core.
     pub core_wait: f32,
+    /// How many of the engine's timers were served late by less than each of [`LATE_MS`], and by no less than the one before.
+    pub late: [f32; LATE_MS.len()],
     /// Bytes with their headers, by kind: within one half of the valley, downstream across its middle, and upstream.
     pub bytes: BTreeMap<String, [f32; 3]>,
 }
@@ -223,6 +228,7 @@ impl Tally {
         self.round_trip_ms += share * other.round_trip_ms;
         self.patience_ms += share * other.patience_ms;
         self.core_wait += share * other.core_wait;
+        self.late.iter_mut().zip(other.late).for_each(|(sum, count)| *sum += share * count);
         for (kind, bytes) in &other.bytes {
             let sums = self.bytes.entry(kind.clone()).or_default();
             sums.iter_mut().zip(bytes).for_each(|(sum, bytes)| *sum += share * bytes);

@@ -12,7 +12,7 @@ use tidewatch_protocol::{Engine, Input, Phase, Refusal, Rejected, Standing, Stat
 
 use super::notes::{Notes, Now, Source};
 use super::sample::Sample;
-use super::{Moment, Office, Slip, Spent, Tally, Way, kind, middle};
+use super::{LATE_MS, Moment, Office, Slip, Spent, Tally, Way, kind, middle};
 use crate::network::HEADER_BYTES;
 use crate::plan::Seating;
 use crate::scenario::{Act, Scenario};
@@ -45,6 +45,9 @@ struct Tapped<C> {
     /// Each lane's term and author, as the last slip had them.
     offices: Vec<(Term, Option<NodeId>)>,
     put_off: Time,
+    /// When the engine wants its next step, if that was still ahead at its last.
+    due: Option<Time>,
+    late: [f32; LATE_MS.len()],
     /// When the last slip was posted, and what had been spent by then.
     posted: Option<(Time, Moment, Spent)>,
 }
@@ -106,7 +109,17 @@ impl Tap {
             bytes: Vec::new(),
         };
         let (post, epoch) = (self.post.clone(), roster.params().epoch);
-        Box::new(Tapped { inner, watch, post, epoch, offices: Vec::new(), put_off: Time::ZERO, posted: None })
+        Box::new(Tapped {
+            inner,
+            watch,
+            post,
+            epoch,
+            offices: Vec::new(),
+            put_off: Time::ZERO,
+            due: None,
+            late: Default::default(),
+            posted: None,
+        })
     }
 }
 
@@ -118,11 +131,21 @@ impl<C: Clocks> Tapped<C> {
         work: impl FnOnce(&mut dyn Engine, &mut dyn Wire) -> T,
     ) -> T {
         self.watch.clocks.1 = now;
+        self.note_turn(now);
         let outcome = work(&mut *self.inner, &mut Watched(wire, &mut self.watch));
+        self.due = Some(self.inner.deadline()).filter(|&due| due > now);
         if self.posted.is_none_or(|(at, ..)| now >= at + SLIP_PERIOD) {
             self.post_slip(now);
         }
         outcome
+    }
+
+    /// Timers fall due at all sorts of moments, so their lateness shows how long any input waits for the node.
+    fn note_turn(&mut self, now: Time) {
+        if let Some(due) = self.due.take_if(|due| *due <= now) {
+            let late = (now - due).as_millis();
+            self.late[LATE_MS[..LATE_MS.len() - 1].partition_point(|&step| u128::from(step) <= late)] += 1.0;
+        }
     }
 
     fn post_slip(&mut self, now: Time) {
@@ -137,6 +160,7 @@ impl<C: Clocks> Tapped<C> {
             round_trip_ms: seconds * status.round_trip_ms as f32,
             patience_ms: seconds * status.patience.silent_ms as f32,
             core_wait: spent[2].saturating_sub(before[2]) as f32 / 1e6,
+            late: std::mem::take(&mut self.late),
             bytes: self.watch.bytes.drain(..).map(|(kind, bytes)| (kind.to_owned(), bytes)).collect(),
         };
         if status.phase == Phase::Serving {
@@ -160,6 +184,7 @@ impl<C: Clocks> Tapped<C> {
 
 impl<C: Clocks> Engine for Tapped<C> {
     fn receive(&mut self, now: Time, from: NodeId, payload: &[u8]) -> Result<(), Rejected> {
+        self.note_turn(now);
         self.inner.receive(now, from, payload)?;
         let Watch { notes, clocks, peers, .. } = &mut self.watch;
         clocks.1 = now;

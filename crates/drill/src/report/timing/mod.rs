@@ -45,6 +45,8 @@ pub struct Timing {
     pub storm: Storm,
     /// The time that their hosts withheld from the median machine, and from the worst.
     pub stolen_percent: [f64; 2],
+    /// Numbers of milliseconds, each with the percentage of the nodes' timers that were served at least so late.
+    pub timers_late: Vec<(u32, f64)>,
     /// The load second by second.
     pub series: Vec<TracedSecond>,
 }
@@ -58,6 +60,7 @@ impl Timing {
         let dismissals = dismissals::list(&trace, scenario, records);
         let series = series::seconds(&trace, scenario, &rounds, &dismissals);
         let [typical_reading, slowest_readings] = ways::legs(&trace, scenario, records, &rounds);
+        let total = series::total(&trace, scenario);
         let [shares, slow_shares] = rounds.shares();
         let mut stolen = Vec::from_iter(records.iter().map(|it| tenths(100.0 * it.host_cpu_stolen)));
         stolen.sort_by(f64::total_cmp);
@@ -71,7 +74,8 @@ impl Timing {
             typical_reading,
             slowest_readings,
             dismissals,
-            bytes: series::bytes(&trace, scenario),
+            bytes: series::kinds(&total, scenario.seconds.ceil()),
+            timers_late: series::lateness(&total),
             storm: Storm::find(&series, scenario),
             stolen_percent: [stolen[stolen.len() / 2], stolen[stolen.len() - 1]],
             series,

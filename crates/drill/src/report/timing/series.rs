@@ -8,7 +8,7 @@ use crate::record::Millis;
 use crate::report::percentile;
 use crate::report::waits::tenths;
 use crate::scenario::Scenario;
-use crate::trace::{Phase, Tally, Trace};
+use crate::trace::{LATE_MS, Phase, Tally, Trace};
 
 /// The first seconds of a load are not calm: the valley is waking.
 const WAKING_S: usize = 2;
@@ -104,14 +104,21 @@ pub(super) fn seconds(
     all
 }
 
-pub(super) fn bytes(trace: &Trace, scenario: &Scenario) -> Vec<KindBytes> {
-    let (mut sum, seconds) = (Tally::default(), scenario.seconds.ceil());
-    trace.seconds.range(0..seconds as i32).for_each(|(_, tally)| sum.add(tally, 1.0));
-    kinds(&sum, seconds)
+pub(super) fn total(trace: &Trace, scenario: &Scenario) -> Tally {
+    let mut sum = Tally::default();
+    trace.seconds.range(0..scenario.seconds.ceil() as i32).for_each(|(_, tally)| sum.add(tally, 1.0));
+    sum
+}
+
+pub(super) fn lateness(tally: &Tally) -> Vec<(u32, f64)> {
+    let from = |step: usize| f64::from(tally.late[step..].iter().sum::<f32>());
+    (1..LATE_MS.len())
+        .map(|step| (LATE_MS[step - 1], hundredths(100.0 * from(step) / from(0).max(1.0))))
+        .collect()
 }
 
 /// With the most across the middle first.
-fn kinds(tally: &Tally, seconds: f64) -> Vec<KindBytes> {
+pub(super) fn kinds(tally: &Tally, seconds: f64) -> Vec<KindBytes> {
     let measure = |(kind, &[within, down, up]): (&String, &[f32; 3])| KindBytes {
         kind: kind.clone(),
         kb_per_s: tenths(f64::from((within + down + up) / tally.seconds.max(1e-3)) / 1e3),

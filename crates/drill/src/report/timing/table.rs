@@ -73,6 +73,9 @@ impl Timing {
                 "  {whose:<18}{computing:>10.1}{sending:>9.1}{core_wait:>12.1}{peer_wait:>11.1}{syncing:>10.1}{asked:>18.1}"
             )?;
         }
+        let late =
+            self.timers_late.iter().filter(|it| it.1 > 0.0).map(|(ms, share)| format!(" {ms} ms {share}%"));
+        writeln!(out, "timers late by at least:{}", Vec::from_iter(late).join(","))?;
         let list = |all: &[(u16, f64)]| {
             Vec::from_iter(all.iter().map(|(it, share)| format!("{it} ({share:.0}%)"))).join(", ")
         };
