@@ -22,4 +22,5 @@ pub mod report;
 pub mod run;
 pub mod scenario;
 pub mod sim;
+mod stalls;
 pub mod trace;

@@ -86,6 +86,17 @@ fn two_machines_grow_renew_and_shrink_a_valley_together() {
 }
 
 #[test]
+fn real_nodes_suffer_the_stalls_of_a_scenario() {
+    let (_turn, folder) = take_turn();
+    let (file, report) = (folder.path().join("stalls.toml"), folder.path().join("report.json"));
+    let text = "name='stalls'\nnodes=4\nseconds=6\nload.sensors=400\nstalls=[{share=0.3, ms=[150, 150]}]";
+    fs::write(&file, text).unwrap();
+    assert!(drill(&file, &folder).arg("--report").arg(&report).status().unwrap().success());
+    let timing = kept_promises(&report).timing.unwrap();
+    assert!(timing.timers_late.iter().any(|&(ms, percent)| ms == 100 && percent > 0.0), "{timing}");
+}
+
+#[test]
 fn radio_gauges_get_true_receipts_through_a_power_cut_and_a_lost_disk() {
     let (_turn, folder) = take_turn();
     let (file, report) = (folder.path().join("radio.toml"), folder.path().join("report.json"));

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Choice, Effect, Event, Link, Scenario, ScenarioError, Weather};
+use super::{Choice, Effect, Event, Link, Scenario, ScenarioError, Stalling, Weather};
 use crate::plan::Plan;
 
 type Checked = Result<(), ScenarioError>;
@@ -34,6 +34,8 @@ impl Scenario {
         }
         validate_weather(&self.network)?;
         self.events.iter().try_for_each(|event| validate_event(event, &self.network))?;
+        self.stalls.iter().try_for_each(validate_stalling)?;
+        within("the sum of the stalls' shares", self.stalls.iter().map(|it| it.share).sum(), 0.0..=0.95)?;
         self.validate_sizes()?;
         let expect = &self.expect;
         let limits = [
@@ -172,6 +174,14 @@ fn validate_weather(weather: &Weather) -> Checked {
     }
     cap("uplink_mbit", weather.uplink_mbit)?;
     cap("downlink_mbit", weather.downlink_mbit.unwrap_or_default())
+}
+
+fn validate_stalling(&Stalling { share, ms: [least, most], reach: [from, to] }: &Stalling) -> Checked {
+    within("the share of stalls", share, 1e-6..=1.0)?;
+    within("the shortest stall", least, 0.1..=1e6)?;
+    within("the longest stall", most, least..=1e6)?;
+    within("the start of the stalls' reach", from, SHARE)?;
+    within("the end of the stalls' reach", to, from..=1.0)
 }
 
 fn validate_event(event: &Event, usual: &Weather) -> Checked {

@@ -56,6 +56,9 @@ pub struct Scenario {
     /// The usual weather on every link.
     #[serde(default)]
     pub network: Weather,
+    /// The short stalls that nodes suffer all the time.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stalls: Vec<Stalling>,
     /// The nodes that lie.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub liars: Vec<LiarGroup>,
@@ -122,6 +125,19 @@ pub struct Hot {
     pub sensors: usize,
     /// Their period.
     pub period_ms: u64,
+}
+
+/// Moments in which a node does nothing, as on a core that it shares. Each node has its own.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Stalling {
+    /// The share of the time that they take.
+    pub share: f64,
+    /// The shortest and the longest.
+    pub ms: [f64; 2],
+    /// The stretch of the valley that suffers them.
+    #[serde(default = "everywhere")]
+    pub reach: [f64; 2],
 }
 
 /// The limits of a run. One that is left out does not apply.
@@ -319,6 +335,10 @@ impl Scenario {
         let material = [&self.seed.to_le_bytes(), &index.to_le_bytes(), purpose.as_bytes()].concat();
         blake3::derive_key("tidewatch drill seed", &material)
     }
+}
+
+fn everywhere() -> [f64; 2] {
+    [0.0, 1.0]
 }
 
 fn yes() -> bool {

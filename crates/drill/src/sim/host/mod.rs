@@ -35,6 +35,7 @@ use crate::plan::{Faults, Liar, Newcomer};
 use crate::scenario::{Effect, Scenario};
 use crate::sim::clock::time_of_day;
 use crate::sim::post::Asked;
+use crate::stalls::Stalls;
 use crate::trace::Slip;
 use crate::trace::tap::Tap;
 
@@ -84,6 +85,7 @@ pub(super) struct Host {
     rng: ChaCha8Rng,
     sync: SyncTime,
     is_paused: bool,
+    stalls: Stalls,
     /// How far its wall clock is ahead.
     skew_s: f64,
     is_disk_full: bool,
@@ -168,6 +170,7 @@ impl Host {
                 rng: scenario.rng("syncs", me.0.into()),
             },
             is_paused: false,
+            stalls: Stalls::new(scenario, me),
             skew_s: 0.0,
             is_disk_full: false,
             is_rebooted: false,
@@ -274,6 +277,10 @@ impl Host {
         }
         if process.has_news() {
             return process.show(self.origin, self.is_read, post);
+        }
+        let end = self.stalls.end(now);
+        if end > now {
+            return process.hold_until(end);
         }
         // A step learns of every refusal before it. A node that goes on all the same is not restarted.
         self.old_refusals = self.disk.counts().refusals;

@@ -112,7 +112,7 @@ impl Process {
     }
 
     pub(super) fn hold_until(&mut self, free_at: Duration) {
-        self.held_until = free_at;
+        self.held_until = self.held_until.max(free_at);
     }
 
     /// Whether its last step gave it a new seal to show. That waits for the step's end.

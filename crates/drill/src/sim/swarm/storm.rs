@@ -51,6 +51,7 @@ pub(super) fn draw(seed: u64, valleys: Valleys) -> Trial {
         lanes: Some(dice.pick([1, 2, 2, 3, 3, 3, 4, 7]).min(nodes as u8)),
         pace_ms: if real_signatures { Some(250) } else { dice.pick([None, Some(100), Some(150), Some(250)]) },
         overridden: Vec::new(),
+        stalls: Vec::new(),
         load: Load { gates: (seed % 3) as usize, packs: has_packs(seed), ..dice.load() },
         network: dice.usual_weather(),
         liars: Vec::new(),

@@ -38,6 +38,7 @@ pub(super) fn draw(seed: u64) -> Trial {
         lanes: None,
         pace_ms: None,
         overridden: Vec::new(),
+        stalls: Vec::new(),
         load: Load {
             link: None,
             sensors: 6,

@@ -54,3 +54,13 @@ fn a_far_site_is_named_as_the_last_and_a_surge_as_the_worst_traffic() {
     assert_eq!(timing.last.sites[0].0, 3, "{timing}");
     assert!(timing.storm.worst_at_s == 4 && timing.storm.ratio > 2.0, "{timing}");
 }
+
+#[test]
+fn stalls_make_timers_late_and_rounds_slow_where_they_reach() {
+    let late = |timing: &Timing| timing.timers_late.iter().find(|it| it.0 == 10).unwrap().1;
+    let (usual, _) = traced(10, 4, "");
+    let (stalled, report) = traced(10, 4, "stalls = [{ share = 0.5, ms = [40, 40], reach = [0.5, 1] }]");
+    assert!(report.passed && late(&usual) == 0.0 && late(&stalled) > 10.0, "{usual}\n{stalled}");
+    assert!(stalled.typical_reading.to_close > usual.typical_reading.to_close + 10, "{usual}\n{stalled}");
+    assert!(stalled.last.nodes.iter().all(|&(node, _)| node >= 5), "{stalled}");
+}
