@@ -60,7 +60,7 @@ fn accepts(batch: &[Case]) -> bool {
     verdict
 }
 
-fn claims<'a>(batch: &[Case], keys: &'a [Key]) -> Option<Vec<Claim<'a>>> {
+fn claims<'a>(batch: &'a [Case], keys: &'a [Key]) -> Option<Vec<Claim<'a>>> {
     batch.iter().zip(keys).map(|(case, key)| Claim::new(key, &case.message, &case.signature)).collect()
 }
 

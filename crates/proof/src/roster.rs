@@ -380,10 +380,11 @@ impl Roster {
 
     /// Whether each holds readings, under the present key of an active sensor.
     pub fn check_unsealed(&self, all: &[Unsealed]) -> bool {
-        let claims = all.iter().map(|it| {
+        let messages = Vec::from_iter(all.iter().map(|it| it.message(&self.params.network)));
+        let claims = all.iter().zip(&messages).map(|(it, message)| {
             let key = self.sensor_key(it.entry().sensor()).filter(|_| it.entry().has_readings())?;
             self.sensor(it.entry().sensor()).filter(|record| !record.officer)?;
-            Claim::new(key, &it.message(&self.params.network), &it.entry().signature())
+            Claim::new(key, message, &it.entry().signature())
         });
         claims.collect::<Option<_>>().is_some_and(ed25519::all_hold)
     }
@@ -392,9 +393,9 @@ impl Roster {
         &self,
         entries: impl Iterator<Item = (&'a Entry, Option<&'a ed25519::Key>)>,
     ) -> bool {
-        let claims = entries.map(|(entry, key)| {
-            Claim::new(key?, &entry::message(&self.params.network, entry.payload_bytes()), &entry.signature())
-        });
+        let prefix = entry::message(&self.params.network, &[]);
+        let claims = entries
+            .map(|(entry, key)| Claim::of_parts(key?, [&prefix, entry.payload_bytes()], &entry.signature()));
         claims.collect::<Option<_>>().is_some_and(ed25519::all_hold)
     }
 

@@ -16,9 +16,6 @@ macro_rules! for_cpus_with {
         /// A bit for each lane.
         pub(super) const ALL_LANES: u8 = u8::MAX >> (8 - LANES);
 
-        /// The vectors that 20 limbs fill.
-        const LONE_VECTORS: usize = 20usize.div_ceil(LANES);
-
         /// Every limb is below 2^51 + 2^18.
         #[derive(Clone, Copy)]
         pub(super) struct Field([Vector; 5]);
@@ -26,10 +23,6 @@ macro_rules! for_cpus_with {
         /// Not carried yet: every limb is below 267 × 2^52, which is below 2^61 - 2^15.
         #[derive(Clone, Copy)]
         pub(super) struct Product([Vector; 5]);
-
-        /// What one lane held of four products: their 20 limbs side by side.
-        #[derive(Clone, Copy)]
-        pub(super) struct Lone([Vector; LONE_VECTORS]);
 
         impl Field {
             /// The same number in each lane.
@@ -48,6 +41,23 @@ macro_rules! for_cpus_with {
                     *limb = first_lane(permuted(vector, splat(lane as u64)));
                 }
                 limbs
+            }
+
+            /// Three numbers in each lane, from limbs that came from [`Field::lane`].
+            #[inline]
+            #[target_feature(enable = $features)]
+            pub(super) fn gather(limbs: [&[u64; 16]; LANES]) -> [Self; 3] {
+                let mut fields = [Self([splat(0); 5]); 3];
+                for part in 0..16 / LANES {
+                    let mut rows = [splat(0); LANES];
+                    for (row, limbs) in rows.iter_mut().zip(limbs) {
+                        *row = lanes(limbs.as_chunks().0[part]);
+                    }
+                    for (limb, at) in transposed(rows).into_iter().zip(LANES * part..15) {
+                        fields[at / 5].0[at % 5] = limb;
+                    }
+                }
+                fields
             }
 
             /// Reads the low 255 bits of each, which may be p or more.
@@ -83,23 +93,30 @@ macro_rules! for_cpus_with {
                 Product([splat(0); 5]).minus(self.loose())
             }
 
-            /// Raises to (p - 5) / 8 = 2^252 - 3, which is the bulk of a square root.
+            /// Raises each to (p - 5) / 8 = 2^252 - 3, which is the bulk of a square root.
+            ///
+            /// Every square waits for the one before, so one number alone would leave the multipliers idle for half the time.
             #[target_feature(enable = $features)]
-            pub(super) fn root_power(self) -> Self {
+            pub(super) fn root_powers<const N: usize>(bases: [Self; N]) -> [Self; N] {
                 // Shifts the exponent left, and fills its low bits. `ones_n` has n ones for its exponent.
-                let join = |mut high: Self, shift: u32, low: Self| {
+                let join = |mut highs: [Self; N], shift: u32, lows: [Self; N]| {
                     for _ in 0..shift {
-                        high = high.squared().carry();
+                        for high in &mut highs {
+                            *high = high.squared().carry();
+                        }
                     }
-                    high.times(&low).carry()
+                    for (high, low) in highs.iter_mut().zip(&lows) {
+                        *high = high.times(low).carry();
+                    }
+                    highs
                 };
-                let ones_2 = join(self, 1, self);
-                let ones_5 = join(join(ones_2, 2, ones_2), 1, self);
+                let ones_2 = join(bases, 1, bases);
+                let ones_5 = join(join(ones_2, 2, ones_2), 1, bases);
                 let ones_10 = join(ones_5, 5, ones_5);
                 let ones_25 = join(join(ones_10, 10, ones_10), 5, ones_5);
                 let ones_50 = join(ones_25, 25, ones_25);
                 let ones_125 = join(join(ones_50, 50, ones_50), 25, ones_25);
-                join(join(ones_125, 125, ones_125), 2, self)
+                join(join(ones_125, 125, ones_125), 2, bases)
             }
 
             /// Takes `other` in the lanes whose bit is set.
@@ -166,45 +183,18 @@ macro_rules! for_cpus_with {
                 carry(self.0)
             }
 
+            /// Takes `other` in the lanes whose bit is set.
+            #[inline]
+            #[target_feature(enable = $features)]
+            pub(super) fn unless(self, chosen: u8, other: Self) -> Self {
+                Field(self.0).unless(chosen, &Field(other.0)).loose()
+            }
+
             /// Gives lane i what lane i + `by` holds, going round.
             #[target_feature(enable = $features)]
             pub(super) fn rotated(self, by: usize) -> Self {
                 let from = lanes(std::array::from_fn(|lane| ((lane + by) % LANES) as u64));
                 Self(self.0.map(|limb| permuted(limb, from)))
-            }
-        }
-
-        impl Lone {
-            #[inline]
-            #[target_feature(enable = $features)]
-            pub(super) fn split(products: [Product; 4]) -> [Self; LANES] {
-                let mut lones = [Self([splat(0); LONE_VECTORS]); LANES];
-                for part in 0..LONE_VECTORS {
-                    let mut limbs = [splat(0); LANES];
-                    for (limb, at) in limbs.iter_mut().zip(LANES * part..20) {
-                        *limb = products[at / 5].0[at % 5];
-                    }
-                    for (lone, words) in lones.iter_mut().zip(transposed(limbs)) {
-                        lone.0[part] = words;
-                    }
-                }
-                lones
-            }
-
-            #[inline]
-            #[target_feature(enable = $features)]
-            pub(super) fn join(lones: [&Self; LANES]) -> [Product; 4] {
-                let mut products = [Product([splat(0); 5]); 4];
-                for part in 0..LONE_VECTORS {
-                    let mut words = [splat(0); LANES];
-                    for (words, lone) in words.iter_mut().zip(lones) {
-                        *words = lone.0[part];
-                    }
-                    for (limb, at) in transposed(words).into_iter().zip(LANES * part..20) {
-                        products[at / 5].0[at % 5] = limb;
-                    }
-                }
-                products
             }
         }
 

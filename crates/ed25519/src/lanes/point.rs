@@ -4,7 +4,7 @@
 macro_rules! for_cpus_with {
     ($features:literal) => {
         use super::LANES;
-        use super::field::{ALL_LANES, Field, Lone, Product};
+        use super::field::{ALL_LANES, Field, Product};
         use crate::lanes::Addend;
 
         const ZERO: [u64; 5] = [0; 5];
@@ -43,20 +43,33 @@ macro_rules! for_cpus_with {
             /// `None` unless all are points. As ZIP-215 asks, y may be p or more, and 0 may be negative.
             /// Spare lanes get the identity.
             #[target_feature(enable = $features)]
-            pub(super) fn decode<'a>(mut given: impl Iterator<Item = &'a [u8; 32]>) -> Option<Self> {
+            pub(super) fn decode<'a, const N: usize>(
+                mut given: impl Iterator<Item = &'a [u8; 32]>,
+            ) -> Option<[Self; N]> {
                 let identity = std::array::from_fn(|at| u8::from(at == 0));
-                let encodings = &std::array::from_fn(|_| *given.next().unwrap_or(&identity));
-                let (y, one) = (Field::decode(encodings), Field::constant(ONE).loose());
-                let times = |a: Field, b: Field| a.times(&b).carry();
+                let encodings: [[_; LANES]; N] =
+                    std::array::from_fn(|_| std::array::from_fn(|_| *given.next().unwrap_or(&identity)));
+                let (one, times) = (Field::constant(ONE).loose(), |a: Field, b: Field| a.times(&b).carry());
                 // x² = u / v, so x is u (uv)^((p - 5) / 8), or else i times that.
-                let u = y.squared().minus(one);
-                let v = y.squared().carry().times(&Field::constant(D)).plus(one);
-                let x = times(u, times(u, v).root_power());
-                let is_root = |x: Field| x.squared().carry().times(&v).minus(u.loose()).zeros();
-                let x = x.unless(!is_root(x), &times(x, Field::constant(I)));
-                let negative = encodings.iter().rev().fold(0, |mask, bytes| mask << 1 | bytes[31] >> 7);
-                let x = x.unless(x.odds() ^ negative, &x.negated());
-                (is_root(x) == ALL_LANES).then(|| Self { x: x.loose(), y: y.loose(), z: one, t: x.times(&y) })
+                let parts = encodings.each_ref().map(|encodings| {
+                    let y = Field::decode(encodings);
+                    let square = y.squared();
+                    (y, square.minus(one), square.carry().times(&Field::constant(D)).plus(one))
+                });
+                let powers = Field::root_powers(parts.each_ref().map(|&(_, u, v)| times(u, v)));
+                let mut points = [Self::identity(); N];
+                for (at, &(y, u, v)) in parts.iter().enumerate() {
+                    let x = times(u, powers[at]);
+                    let is_root = |x: Field| x.squared().carry().times(&v).minus(u.loose()).zeros();
+                    let x = x.unless(!is_root(x), &times(x, Field::constant(I)));
+                    let negative = encodings[at].iter().rev().fold(0, |mask, it| mask << 1 | it[31] >> 7);
+                    let x = x.unless(x.odds() ^ negative, &x.negated());
+                    if is_root(x) != ALL_LANES {
+                        return None;
+                    }
+                    points[at] = Self { x: x.loose(), y: y.loose(), z: one, t: x.times(&y) };
+                }
+                Some(points)
             }
 
             /// The same points with a z of 1.
@@ -64,7 +77,8 @@ macro_rules! for_cpus_with {
             pub(super) fn normalized(&self) -> Self {
                 // The inverse is the power p - 2, which is 8 × (p - 5) / 8 + 3.
                 let (z, square) = (self.z.carry(), |it: Field| it.squared().carry());
-                let inverse = square(square(square(z.root_power())).times(&z).carry()).times(&z).carry();
+                let [power] = Field::root_powers([z]);
+                let inverse = square(square(square(power)).times(&z).carry()).times(&z).carry();
                 let [x, y, z, t] = [self.x, self.y, self.z, self.t].map(|it| it.carry().times(&inverse));
                 Self { x, y, z, t }
             }
@@ -78,19 +92,14 @@ macro_rules! for_cpus_with {
                 Affine { y_minus_x: y.minus(x), y_plus_x: y.plus(x), t_2d }
             }
 
-            /// Each lane's point by itself.
+            /// Takes `other` in the lanes whose bit is set.
             #[inline]
             #[target_feature(enable = $features)]
-            pub(super) fn split(&self) -> [Lone; LANES] {
-                Lone::split([self.x, self.y, self.z, self.t])
-            }
-
-            /// Puts such points back in the lanes.
-            #[inline]
-            #[target_feature(enable = $features)]
-            pub(super) fn join(points: [&Lone; LANES]) -> Self {
-                let [x, y, z, t] = Lone::join(points);
-                Self { x, y, z, t }
+            pub(super) fn take(&mut self, chosen: u8, other: &Self) {
+                self.x = self.x.unless(chosen, other.x);
+                self.y = self.y.unless(chosen, other.y);
+                self.z = self.z.unless(chosen, other.z);
+                self.t = self.t.unless(chosen, other.t);
             }
 
             /// The formula uses z only in the product of both, so this point can bear that product alone.
@@ -149,18 +158,22 @@ macro_rules! for_cpus_with {
         }
 
         impl Affine {
-            /// One point in all the lanes. It came from [`Affine::lane`].
+            /// A point in each lane.
             #[inline]
             #[target_feature(enable = $features)]
-            pub(super) fn constant(&[a, b, c]: &Addend) -> Self {
-                Self { y_minus_x: Field::constant(a), y_plus_x: Field::constant(b), t_2d: Field::constant(c) }
+            pub(super) fn gather<'a>(point: impl Fn(usize) -> &'a Addend) -> Self {
+                let [y_minus_x, y_plus_x, t_2d] = Field::gather(std::array::from_fn(|lane| &point(lane).0));
+                Self { y_minus_x, y_plus_x, t_2d }
             }
 
             /// One lane's point.
             #[inline]
             #[target_feature(enable = $features)]
             pub(super) fn lane(&self, lane: usize) -> Addend {
-                [self.y_minus_x.lane(lane), self.y_plus_x.lane(lane), self.t_2d.lane(lane)]
+                let limbs = [self.y_minus_x.lane(lane), self.y_plus_x.lane(lane), self.t_2d.lane(lane)];
+                let mut addend = Addend([0; 16]);
+                addend.0[..15].copy_from_slice(limbs.as_flattened());
+                addend
             }
         }
     };
@@ -168,5 +181,11 @@ macro_rules! for_cpus_with {
 
 pub(super) use for_cpus_with;
 
-/// A point as it is added to others: the limbs of y - x, y + x and 2dxy.
-pub(crate) type Addend = [[u64; 5]; 3];
+/// A point as it is added to others: the limbs of y - x, y + x and 2dxy. With a spare word, they fill two lines of the cache.
+#[derive(Clone)]
+#[repr(align(64))]
+pub(crate) struct Addend(pub(super) [u64; 16]);
+
+impl Addend {
+    pub(super) const IDENTITY: Self = Self([1, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
+}

@@ -57,7 +57,7 @@ macro_rules! for_cpus_with {
             }
             let fields = mixes(&[1, LIMB_MASK, FACTOR_MAX]);
             for &a in &fields {
-                check(Field::constant(a).root_power(), value(a).modpow(&((&p - 5u8) / 8u8), &p));
+                check(Field::root_powers([Field::constant(a)])[0], value(a).modpow(&((&p - 5u8) / 8u8), &p));
                 for &b in &fields {
                     check_product(Field::constant(a).times(&Field::constant(b)), value(a) * value(b));
                 }
