@@ -146,7 +146,8 @@ impl MadeUpLog {
         }
         for leaf in entries.iter().map(Entry::leaf) {
             self.nodes[0].push(leaf);
-            self.tree.push_with(leaf, |height, node| self.nodes[height as usize].push(*node));
+            let levels = self.tree.extend(&[leaf]);
+            self.nodes[1..].iter_mut().zip(levels).for_each(|(nodes, level)| nodes.extend(level));
         }
         self.entries.extend(entries);
     }

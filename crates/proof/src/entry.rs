@@ -372,9 +372,7 @@ impl Entry {
 
     /// The [`Entry::leaf`] of each, which is quicker than one by one.
     pub fn leaves(entries: &[Self]) -> Vec<Hash> {
-        let mut leaves = Vec::with_capacity(entries.len());
-        sha256::each(entries, |entry| Message::new(0, [entry.bytes()]), |_, leaf| leaves.push(leaf));
-        leaves
+        sha256::all(entries.iter().map(|entry| Message::new(0, [entry.bytes()])))
     }
 
     fn rows(&self) -> Rows<'_> {

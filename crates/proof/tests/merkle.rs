@@ -86,9 +86,17 @@ fn a_frontier_follows_the_tree() {
         assert_eq!(borsh::from_slice::<Frontier>(&bytes).unwrap(), frontier);
         bytes[0] ^= 1;
         assert!(borsh::from_slice::<Frontier>(&bytes).is_err());
-        frontier.push_with(leaves[size as usize], |height, hash| {
-            assert_eq!(*hash, root(slice(&leaves, size + 1 - (1 << height)..size + 1)));
-        });
+        for end in size..=130 {
+            let mut longer = frontier.clone();
+            let mut levels = longer.extend(slice(&leaves, size..end)).into_iter();
+            assert_eq!(Frontier::at(end, stored(&leaves)).unwrap(), longer);
+            for height in 1..9 {
+                let node = |at: u64| root(slice(&leaves, at << height..(at + 1) << height));
+                let completed = Vec::from_iter((size >> height..end >> height).map(node));
+                assert_eq!(levels.next().unwrap_or_default(), completed, "from {size} to {end}");
+            }
+        }
+        frontier.push(leaves[size as usize]);
     }
 }
 

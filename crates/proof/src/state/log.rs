@@ -1,7 +1,8 @@
 //! Working out the sensors' states along a log, for those who write marks and those who read them.
 
+use super::tree::Change;
 use super::{SensorState, StateTree};
-use crate::{Entry, Error, Hash, LogTime, Mark, Result};
+use crate::{Entry, Error, Hash, LogTime, Mark, Result, sha256};
 
 /// All that the next mark depends on: the newest one, the states under it, and the entries that have come since.
 #[derive(Debug, Clone, Default)]
@@ -26,7 +27,9 @@ impl LogState {
                 self.undated.extend_from_slice(run);
             } else {
                 let numbers = run.iter().map(|entry| (entry.sensor(), entry.number()));
-                self.sensors.update(numbers, |state, &last| SensorState { last, ..state });
+                self.sensors.update(numbers, |states| {
+                    states.into_iter().for_each(|(state, numbers)| state.last = numbers[numbers.len() - 1].1)
+                });
             }
             if let Some(mark) = mark {
                 let undated = std::mem::take(&mut self.undated);
@@ -75,6 +78,20 @@ impl LogState {
 
     fn chain(&mut self, start: u64, entries: &[Entry], time: LogTime) {
         let items = (start..).zip(entries).map(|(index, entry)| (entry.sensor(), (index, entry)));
-        self.sensors.update(items, |state, &(index, entry)| state.after(index, time, entry));
+        // Each link waits for its sensor's last, so all sensors take one step together.
+        self.sensors.update(items, |mut states| {
+            while !states.is_empty() {
+                let links = |(state, items): &Change<_>| {
+                    let (_, (index, entry)) = items[0];
+                    state.links(index, time, entry)
+                };
+                let hashes = sha256::all(states.iter().flat_map(links));
+                for ((state, items), &chains) in states.iter_mut().zip(hashes.as_chunks().0) {
+                    let (_, (index, entry)) = items[0];
+                    (**state, *items) = (SensorState::at(index, entry, chains), &items[1..]);
+                }
+                states.retain(|(_, items)| !items.is_empty());
+            }
+        });
     }
 }

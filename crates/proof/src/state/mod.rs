@@ -42,11 +42,20 @@ impl SensorState {
     /// The state after one more entry of this sensor.
     #[must_use]
     pub fn after(&self, index: u64, time: LogTime, entry: &Entry) -> Self {
+        Self::at(index, entry, sha256::pair(&self.links(index, time, entry)))
+    }
+
+    /// The messages whose hashes are both chains after one more entry.
+    #[inline(always)]
+    fn links(&self, index: u64, time: LogTime, entry: &Entry) -> [Message; 2] {
         let (place, payload) = ([index, time.to_bits()].map(u64::to_le_bytes), entry.payload_bytes());
-        let [chain, payload_chain] = sha256::pair(&[
+        [
             Message::new(CHAIN, [&self.chain, place.as_flattened(), payload]),
             Message::new(PAYLOAD_CHAIN, [&self.payload_chain, payload]),
-        ]);
+        ]
+    }
+
+    fn at(index: u64, entry: &Entry, [chain, payload_chain]: [Hash; 2]) -> Self {
         Self { last: entry.number(), index, chain, payload_chain }
     }
 

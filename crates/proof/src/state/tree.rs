@@ -34,6 +34,15 @@ struct Block<T> {
     hashes: [Hash; 2 * WIDTH],
 }
 
+/// A sensor's state, and its items, of which there is at least one.
+pub(super) type Change<'a, T> = (&'a mut SensorState, &'a [(SensorId, T)]);
+
+/// A block of leaves, and the items that lie under it.
+type Opened<'a, T> = (&'a mut Block<SensorState>, &'a [(SensorId, T)]);
+
+/// A block's hashes, and a bit for each child that has changed.
+type Stale<'a> = (&'a mut [Hash; 2 * WIDTH], u32);
+
 impl StateTree {
     /// The root, as a mark holds it.
     pub fn root(&self) -> Hash {
@@ -97,17 +106,37 @@ impl StateTree {
         climb_together(leaves, |_, _| siblings.next(), join).filter(|_| siblings.next().is_none())
     }
 
-    /// Folds each item into its sensor's state, in their order. Items of writers that are no sensors are left out.
+    /// Has `change` fold the items into their sensors' states, all at once. Each sensor's stay in their order. Items of
+    /// writers that are no sensors are left out.
     pub(super) fn update<T>(
         &mut self,
         items: impl Iterator<Item = (SensorId, T)>,
-        fold: impl Fn(SensorState, &T) -> SensorState,
+        change: impl FnOnce(Vec<Change<T>>),
     ) {
         let mut items: Vec<_> = items.filter(|(sensor, _)| has_leaf(*sensor)).collect();
         items.sort_by_key(|(sensor, _)| *sensor);
-        if !items.is_empty() {
-            self.0.update(HEIGHT - BLOCK_HEIGHT, &items, &fold);
+        if items.is_empty() {
+            return;
         }
+        let mut blocks = Vec::new();
+        self.0.open(HEIGHT - BLOCK_HEIGHT, &items, &mut blocks);
+        let mut changes = Vec::with_capacity(items.len());
+        for (block, items) in &mut blocks {
+            changes.extend(with_items(&mut block.children, 0, items).map(|(_, state, items)| (state, items)));
+        }
+        change(changes);
+        // No entry leaves a state at its default, so none of these is empty.
+        let places = |items: &[(SensorId, T)]| items.iter().fold(0, |all, it| all | 1 << place(it.0, 0));
+        let blocks = Vec::from_iter(blocks.into_iter().map(|(block, items)| (block, places(items))));
+        let states = blocks.iter().flat_map(|(block, changed)| ones(*changed).map(|at| &block.children[at]));
+        let mut leaves = sha256::all(states.map(SensorState::message)).into_iter();
+        let mut stale =
+            Vec::from_iter(blocks.into_iter().map(|(block, changed)| (&mut block.hashes, changed)));
+        for (hashes, changed) in &mut stale {
+            ones(*changed).zip(&mut leaves).for_each(|(at, leaf)| hashes[WIDTH + at] = leaf);
+        }
+        hash_above(&mut stale);
+        self.0.hash_inner(HEIGHT - BLOCK_HEIGHT, &items);
     }
 
     /// The blocks above a sensor from the top down, each with the place of the child that leads there.
@@ -125,8 +154,8 @@ impl StateTree {
 impl FromIterator<(SensorId, SensorState)> for StateTree {
     fn from_iter<I: IntoIterator<Item = (SensorId, SensorState)>>(states: I) -> Self {
         let mut tree = Self::default();
-        tree.update(states.into_iter().filter(|(_, state)| *state != SensorState::default()), |_, state| {
-            *state
+        tree.update(states.into_iter().filter(|(_, state)| *state != SensorState::default()), |states| {
+            states.into_iter().for_each(|(state, given)| *state = given[given.len() - 1].1)
         });
         tree
     }
@@ -158,54 +187,62 @@ impl Subtree {
         }
     }
 
-    /// Its children are at this level. The items are sorted by sensor, and all lie under it.
-    fn update<T>(
-        &mut self,
-        level: u32,
-        items: &[(SensorId, T)],
-        fold: &impl Fn(SensorState, &T) -> SensorState,
-    ) {
+    /// Lists the blocks of leaves that the items fall in, which it first makes its own. Its children are at this level.
+    /// The items are sorted by sensor, and all lie under it.
+    fn open<'a, T>(&'a mut self, level: u32, items: &'a [(SensorId, T)], blocks: &mut Vec<Opened<'a, T>>) {
         match self {
             Self::Empty => {
                 *self = if level == 0 { Self::Leaves(Arc::default()) } else { Self::Inner(Arc::default()) };
-                self.update(level, items, fold);
+                self.open(level, items, blocks);
             }
-            Self::Leaves(block) => {
-                let (Block { children, hashes }, mut changed) = (Arc::make_mut(block), 0);
-                for (sensor, item) in items {
-                    let place = place(*sensor, level);
-                    children[place] = fold(children[place], item);
-                    changed |= 1 << place;
-                }
-                // No entry leaves a state at its default, so none of these is empty.
-                sha256::each(
-                    ones(changed),
-                    |at| children[at].message(),
-                    |at, hash| hashes[WIDTH + at] = hash,
-                );
-                hash_above(hashes, changed);
-            }
+            Self::Leaves(block) => blocks.push((Arc::make_mut(block), items)),
             Self::Inner(block) => {
-                let (Block { children, hashes }, mut changed) = (Arc::make_mut(block), 0);
-                for run in items.chunk_by(|a, b| place(a.0, level) == place(b.0, level)) {
-                    let place = place(run[0].0, level);
-                    children[place].update(level - BLOCK_HEIGHT, run, fold);
-                    hashes[WIDTH + place] = children[place].hashes()[1];
-                    changed |= 1 << place;
+                for (_, child, items) in with_items(&mut Arc::make_mut(block).children, level, items) {
+                    child.open(level - BLOCK_HEIGHT, items, blocks);
                 }
-                hash_above(hashes, changed);
             }
         }
     }
+
+    /// Hashes the blocks above those, once they have been hashed themselves.
+    fn hash_inner<T>(&mut self, level: u32, items: &[(SensorId, T)]) {
+        let Self::Inner(block) = self else { return };
+        let (Block { children, hashes }, mut changed) = (Arc::make_mut(block), 0);
+        for (place, child, items) in with_items(children, level, items) {
+            child.hash_inner(level - BLOCK_HEIGHT, items);
+            hashes[WIDTH + place] = child.hashes()[1];
+            changed |= 1 << place;
+        }
+        hash_above(&mut [(hashes, changed)]);
+    }
 }
 
-/// Hashes all of a block above the children whose bits are set, none of which is empty.
-fn hash_above(hashes: &mut [Hash; 2 * WIDTH], mut changed: u32) {
+/// Those of a block's children, which are at this level, that some of the sorted items lie under. Each comes with its
+/// place and its items.
+fn with_items<'a, C, T>(
+    children: &'a mut [C; WIDTH],
+    level: u32,
+    items: &'a [(SensorId, T)],
+) -> impl Iterator<Item = (usize, &'a mut C, &'a [(SensorId, T)])> {
+    let mut children = children.iter_mut().enumerate();
+    items.chunk_by(move |a, b| place(a.0, level) == place(b.0, level)).map(move |run| {
+        let (at, child) = children.find(|(at, _)| *at == place(run[0].0, level)).expect("the places rise");
+        (at, child, run)
+    })
+}
+
+/// Hashes all of these blocks above the children that have changed, none of which is empty.
+fn hash_above(blocks: &mut [Stale]) {
     for width in (0..BLOCK_HEIGHT).rev().map(|level| 1 << level) {
-        changed = ones(changed).fold(0, |parents, at| parents | 1 << (at / 2));
-        let (above, below) = hashes.split_at_mut(2 * width);
-        let message = |at: usize| merkle::node_message(&below[2 * at], &below[2 * at + 1]);
-        sha256::each(ones(changed), message, |at, hash| above[width + at] = hash);
+        for (_, changed) in &mut *blocks {
+            *changed = ones(*changed).fold(0, |parents, at| parents | 1 << (at / 2));
+        }
+        let pairs =
+            blocks.iter().flat_map(|(hashes, changed)| ones(*changed).map(|at| &hashes[2 * (width + at)..]));
+        let mut parents = sha256::all(pairs.map(|pair| merkle::node_message(&pair[0], &pair[1]))).into_iter();
+        for (hashes, changed) in &mut *blocks {
+            ones(*changed).zip(&mut parents).for_each(|(at, parent)| hashes[width + at] = parent);
+        }
     }
 }
 

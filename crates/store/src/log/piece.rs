@@ -59,25 +59,22 @@ impl Piece {
             filter: Filter::default(),
             hashes: Vec::with_capacity(2 * room),
         };
-        let mut frontier = Frontier::default();
-        for entry in entries {
-            let leaf = entry.leaf();
-            piece.push(entry, leaf);
-            frontier.push_with(leaf, |_, node| piece.push_node(*node));
-        }
+        let leaves = Entry::leaves(&entries);
+        piece.extend(&entries, &leaves, &Frontier::default().extend(&leaves));
         piece
     }
 
-    /// To be followed by [`Piece::push_node`] for each node within the piece that the leaf completes.
-    pub(super) fn push(&mut self, entry: Entry, leaf: Hash) {
-        self.sensors.push(entry.sensor());
-        self.filter.add(entry.sensor());
-        self.entries.push(entry);
-        self.hashes.push(leaf);
-    }
-
-    pub(super) fn push_node(&mut self, node: Hash) {
-        self.hashes.push(node);
+    /// Adds entries that fit, with the nodes that [`Frontier::extend`] has found their leaves to complete.
+    pub(super) fn extend(&mut self, entries: &[Entry], leaves: &[Hash], levels: &[Vec<Hash>]) {
+        let mut levels = Vec::from_iter(levels.iter().map(|level| level.iter()));
+        for (entry, leaf) in entries.iter().zip(leaves) {
+            let completed = levels.iter_mut().take(self.sensors.len().trailing_ones() as usize);
+            self.hashes.push(*leaf);
+            self.hashes.extend(completed.filter_map(Iterator::next));
+            self.sensors.push(entry.sensor());
+            self.filter.add(entry.sensor());
+        }
+        self.entries.extend_from_slice(entries);
     }
 
     pub(super) fn entries(&self) -> &[Entry] {

@@ -88,21 +88,15 @@ impl View {
         &self.tail
     }
 
-    /// Adds an entry to the tail and to `frontier`, and keeps the hashes that the frontier works out.
-    pub(super) fn push(&mut self, entry: &Entry, leaf: Hash, frontier: &mut Frontier) {
-        if entry.is_mark() {
-            self.first_mark.get_or_insert(frontier.size());
+    /// Adds entries that fit the tail to it and to `frontier`, and keeps the hashes that the frontier works out.
+    pub(super) fn extend(&mut self, entries: &[Entry], leaves: &[Hash], frontier: &mut Frontier) {
+        let mark = entries.iter().position(Entry::is_mark);
+        self.first_mark = self.first_mark.or(mark.map(|at| frontier.size() + at as u64));
+        let levels = frontier.extend(leaves);
+        Arc::make_mut(&mut self.tail).extend(entries, leaves, &levels);
+        for (level, hashes) in (0..).zip(levels.iter().skip(PIECE_HEIGHT as usize - 1)) {
+            self.nodes.extend(hashes.first().map(|hash| (Node::ending_at(self.stored, level), *hash)));
         }
-        let tail = Arc::make_mut(&mut self.tail);
-        tail.push(entry.clone(), leaf);
-        frontier.push_with(leaf, |height, hash| {
-            if height <= PIECE_HEIGHT {
-                tail.push_node(*hash);
-            }
-            if let Some(level) = height.checked_sub(PIECE_HEIGHT) {
-                self.nodes.insert(Node::ending_at(self.stored, level), *hash);
-            }
-        });
     }
 
     /// Shows readers all that has been pushed. `numbers` are the sensors' last.
@@ -243,7 +237,7 @@ mod tests {
                     };
                     let entry = Entry::new(&payload, [0; 64]).unwrap();
                     *last = entry.number();
-                    view.push(&entry, entry.leaf(), &mut frontier);
+                    view.extend(std::slice::from_ref(&entry), &[entry.leaf()], &mut frontier);
                     if frontier.size().is_multiple_of(PIECE_ENTRIES) {
                         view.tail_stored();
                     }
