@@ -18,14 +18,16 @@ const POINTS_MAX: usize = 512;
 /// The most shards of one vertex.
 pub(crate) const SHARDS_MAX: usize = 1024;
 
-/// The parity for these shards, which are of one even length.
-pub(crate) fn parity(data: &[Vec<u8>], count: usize) -> Vec<Vec<u8>> {
-    let encode = || -> Result<_, reed_solomon_simd::Error> {
-        let mut encoder = DefaultRateEncoder::new(data.len(), count, data[0].len(), FewPoints::new(), None)?;
-        data.iter().try_for_each(|shard| encoder.add_original_shard(shard))?;
-        Ok(encoder.encode()?.recovery_iter().map(<[u8]>::to_vec).collect())
+/// Appends `count` shards of parity to the `needed` shards that `shards` holds, which are of one even length.
+pub(crate) fn append_parity(shards: &mut Vec<u8>, needed: usize, count: usize) {
+    let mut encode = || -> Result<_, reed_solomon_simd::Error> {
+        let bytes = shards.len() / needed;
+        let mut encoder = DefaultRateEncoder::new(needed, count, bytes, FewPoints::new(), None)?;
+        shards.chunks(bytes).try_for_each(|shard| encoder.add_original_shard(shard))?;
+        encoder.encode()?.recovery_iter().for_each(|shard| shards.extend_from_slice(shard));
+        Ok(())
     };
-    encode().expect("a valid shape is within the code's limits")
+    encode().expect("a valid shape is within the code's limits");
 }
 
 /// The `needed` data shards end to end, from any that many of the `total`, each with its index.
@@ -103,6 +105,12 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    fn parity(data: &[Vec<u8>], count: usize) -> Vec<Vec<u8>> {
+        let mut shards = data.concat();
+        append_parity(&mut shards, data.len(), count);
+        shards.chunks(data[0].len()).skip(data.len()).map(<[u8]>::to_vec).collect()
+    }
 
     /// Nodes on different CPUs must come to the same Merkle root.
     #[test]

@@ -30,8 +30,9 @@ pub(crate) fn cut(span: Span, piece: &[u8], wanted: u128) -> impl Iterator<Item 
     let mut parts = Vec::from_iter(piece.chunks(FRAGMENT_BYTES).map(<[u8]>::to_vec));
     let count = parts.len();
     if (count..with_parity(count)).any(|index| wanted >> index & 1 == 1) {
-        let data = Vec::from_iter(parts.iter().map(|part| padded(part, parts[0].len())));
-        parts.extend(erasure::parity(&data, with_parity(count) - count));
+        let mut shards = padded(piece, count * FRAGMENT_BYTES);
+        erasure::append_parity(&mut shards, count, with_parity(count) - count);
+        parts.extend(shards.chunks(FRAGMENT_BYTES).skip(count).map(<[u8]>::to_vec));
     }
     let parts = (0..).zip(parts).filter(move |(index, _)| wanted >> index & 1 == 1);
     parts.map(move |(index, bytes)| Fragment { span, index, count: count as u8, bytes })

@@ -11,6 +11,7 @@ pub(crate) mod fragments;
 pub(crate) mod frame;
 pub mod link;
 pub mod message;
+mod short_hash;
 pub(crate) mod ticket;
 pub mod vertex;
 pub mod vote;
