@@ -13,6 +13,11 @@ If such a body coincides with an outage of errors, the later alert can wait for 
 
 Some risk must stay, since one rule and gauge's answers cannot tell a recovery from a bad body. Counting slow errors as outages would remove most of it, but a body that fails slowly would then hold up its gauge's alerts for good, which is worse than a gap before the newest alert.
 
+## The second fix
+
+That left a loss of one document in ten recoveries, where `48088cfe` had none. The wrong guess was that a document which has been passed must be given up. It is [still owed, and goes late](../decisions/outlets-wait-for-themselves.md#a-document-that-was-passed).
+The cost is that such a document arrives out of order, and that the newest may be repeated behind it.
+
 ## The tests
 
-`a_recovery_from_a_long_spell_of_errors_seldom_costs_a_document`, and the expected failure `known_issue_a_receiver_that_recovers_just_as_a_later_document_is_tried_gets_the_earlier_one`.
+`whenever_a_receiver_recovers_it_gets_every_document_and_no_old_all_clear_last_in_a_flood` tries a recovery after each of 60 posts. `a_recovery_from_a_long_spell_of_errors_seldom_changes_the_order` holds the first fix.

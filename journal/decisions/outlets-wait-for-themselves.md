@@ -29,6 +29,19 @@ The list costs one small sync for each document.
 ## Whose fault is an error?
 
 A 500 may be an outage, or a receiver that chokes on one body, as a 404 may be for a ticket that somebody has closed. If it is an outage, letting a later document pass can lose the earlier one, when the receiver recovers between the two posts. If it is the body, waiting loses every later alert of that gauge.
-So statuses that only an outage gives never let anything pass. Others do after six in a row, which takes 15 s, and only for an alert, straight after the earlier one has failed once more. What is left is a recovery between the two, and [such tries grow rare](../bugs/bug-slow-errors-cost-a-document.md) while the later alert fails too. It costs a document that a later alert has overtaken, and its file is kept.
+So statuses that only an outage gives never let anything pass. Others do after six in a row, which takes 15 s, and only for an alert, straight after the earlier one has failed once more. What is left is a recovery between the two, and [such tries grow rare](../bugs/bug-slow-errors-cost-a-document.md) while the later alert fails too.
 
 Four lanes post at once, of which two may be ones that have failed. So bodies that hang for 30 s cannot take the places of new alerts.
+
+## A document that was passed
+
+At first it was given up, so a receiver that recovered between two posts lost one. The options were weighed on paper, and only the last was built.
+
+| Option | Why, or why not |
+|---|---|
+| Let nothing pass | A 404 for one all-clear would hold up that gauge's alerts for good |
+| Tell a recovery from a bad body by repeating a document that was taken | There may be none, or it may be an all-clear in a flood |
+| Post the passed ones at once, and repeat the newest | A receiver that drops repeats, as the manual tells it to, is left with an old all-clear |
+| **Post it when it says the same as the newest, and let the newest follow** | The last word is of the right kind whether or not repeats are dropped, and nothing is lost |
+
+So an all-clear that an alert has passed waits for that flood's end. Late documents are tried only straight after one that was taken, so a bad body costs one post each time, and six in all.

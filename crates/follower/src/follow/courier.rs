@@ -27,6 +27,9 @@ use crate::export::{gauge_name, timestamp};
 
 /// So many documents wait in memory while the disk refuses them.
 const IN_MEMORY_MAX: usize = 1_024;
+/// The further endings of the files of documents that have been passed: those that are still owed, and those given up.
+const LATE: &str = "late";
+const GIVEN_UP: &str = "passed";
 
 pub(super) struct Courier<R = Webhook> {
     to: R,
@@ -49,7 +52,9 @@ impl<R: Receiver> Courier<R> {
         let files = make(&folder).and_then(|()| fs::read_dir(&folder)?.collect::<io::Result<Vec<_>>>());
         for file in files.map_err(FollowError::file(&folder))? {
             let name = file.file_name().to_string_lossy().into_owned();
-            let parts = name.strip_suffix(".json").and_then(|it| it.split_once('-'));
+            let late = name.strip_suffix(LATE).and_then(|it| it.strip_suffix('.'));
+            let (is_late, stem) = (late.is_some(), late.unwrap_or(&name).strip_suffix(".json"));
+            let parts = stem.and_then(|it| it.split_once('-'));
             if let Some((Ok(number), identifier)) = parts.map(|(number, rest)| (number.parse(), rest.into()))
             {
                 let body = fs::read(file.path()).ok().and_then(|it| serde_json::from_slice(&it).ok());
@@ -57,13 +62,15 @@ impl<R: Receiver> Courier<R> {
                 let is_alert = body["event"] == "alert";
                 let parcel =
                     Parcel { number, identifier, is_alert, unfiled: None, is_inherited: true, errors: 0 };
-                left.push((subject_of(&body, roster).unwrap_or((name, None)), parcel));
+                left.push((subject_of(&body, roster).unwrap_or((name, None)), parcel, is_late));
             }
         }
-        left.sort_by_key(|(_, parcel)| parcel.number);
-        let next_number = left.last().map_or(0, |(_, last)| last.number.saturating_add(1));
+        left.sort_by_key(|(_, parcel, _)| parcel.number);
+        let next_number = left.last().map_or(0, |(_, last, _)| last.number.saturating_add(1));
         let mut parcels = Parcels::default();
-        left.into_iter().for_each(|(subject, parcel)| parcels.push(subject, parcel));
+        for (subject, parcel, is_late) in left {
+            if is_late { parcels.push_late(&subject, parcel) } else { parcels.push(subject, parcel) }
+        }
         let filing =
             Filing { posted: Posted::open(bookmark.with_added_extension("posted"), id), next_number };
         Ok(Self { to, folder, parcels: parcels.into(), arrival: Default::default(), filing: filing.into() })
@@ -150,54 +157,105 @@ impl<R: Receiver> Courier<R> {
 
     /// Posts the subject's first document, or the first that the receiver takes of those that may pass it.
     async fn take_turn(&self, subject: &Subject, notify: &Notify) -> Option<Failure> {
-        let (parcels, mut last) = (self.parcels().of(subject).to_vec(), None);
-        for (place, parcel) in parcels.iter().enumerate() {
-            let (path, unfiled) = (self.file(parcel.number, &parcel.identifier), parcel.unfiled.clone());
-            let file = path.clone();
-            let outcome =
-                match blocking(move || unfiled.map_or_else(|| fs::read(file).map(Bytes::from), Ok)).await {
-                    Ok(body) => self.to.post(&parcel.identifier, body).await.map(|()| &parcels[..place]),
-                    // The operator has withdrawn it.
-                    Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(&[][..]),
-                    Err(why) => Err(Failure::Refused(why.to_string())),
-                };
-            let failure = match outcome {
-                Ok(passed) => {
-                    self.finish(subject, passed, parcel, notify).await;
+        let (parcels, mut failed) = (self.parcels().of(subject).to_vec(), Vec::new());
+        for parcel in parcels {
+            let path = self.file(parcel.number, &parcel.identifier);
+            let failure = match self.post(&parcel, path.clone()).await {
+                Ok(is_posted) => {
+                    if is_posted {
+                        for (passed, failure) in failed {
+                            self.pass(subject, passed, &failure, notify).await;
+                        }
+                        let has_any = self.post_late(subject, notify).await;
+                        // The newest is posted once more, so that it is the last to arrive.
+                        if has_any && self.parcels().of(subject).len() == 1 {
+                            return None;
+                        }
+                    }
+                    self.finish(subject, &parcel, None).await;
                     return None;
                 }
-                Err(failure) => last.insert(failure),
+                Err(failure) => failure,
             };
             if let (0, Failure::Refused(why) | Failure::Erred(why)) = (parcel.errors, &failure) {
                 notify(format!("{} waits for the webhook at {}: {why}", path.display(), self.to.name()));
             }
-            if !self.parcels().fail(subject, &parcel.identifier, failure) {
+            let may_pass = self.parcels().fail(subject, &parcel.identifier, &failure);
+            failed.push((parcel, failure));
+            if !may_pass {
                 break;
             }
         }
-        last
+        failed.pop().map(|(_, failure)| failure)
     }
 
-    /// Those that it has `passed` are given up, since the receiver would take the last to arrive for the present.
-    async fn finish(&self, subject: &Subject, passed: &[Parcel], taken: &Parcel, notify: &Notify) {
-        let mut filing = self.filing.lock().await;
-        for Parcel { number, identifier, .. } in passed.iter().chain([taken]) {
-            let is_inherited = self.parcels().find(subject, identifier).is_some_and(|it| it.is_inherited);
-            if blocking(filing.posted.note(identifier, is_inherited)).await.is_err() {
-                filing.posted.unstored();
-            }
-            // A file that stays is only sent again by the next run.
-            let path = self.file(*number, identifier);
-            if *number == taken.number {
-                blocking(move || fs::remove_file(path)).await.ok();
-            } else {
-                blocking(move || fs::rename(&path, path.with_added_extension("passed"))).await.ok();
-                notify(format!(
-                    "{identifier} is posted no more, since the webhook refused it and took a later one"
-                ));
-            }
-            self.parcels().remove(subject, *number);
+    /// It tells whether there was anything to post, since the operator can withdraw a document by deleting its file.
+    async fn post(&self, parcel: &Parcel, path: PathBuf) -> Result<bool, Failure> {
+        let unfiled = parcel.unfiled.clone();
+        match blocking(move || unfiled.map_or_else(|| fs::read(path).map(Bytes::from), Ok)).await {
+            Ok(body) => self.to.post(&parcel.identifier, body).await.map(|()| true),
+            Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(false),
+            Err(why) => Err(Failure::Refused(why.to_string())),
         }
+    }
+
+    /// Takes a document out of its lane, since the receiver has taken a later one. Only its own objection ends the debt.
+    async fn pass(&self, subject: &Subject, parcel: Parcel, failure: &Failure, notify: &Notify) {
+        let is_owed = !matches!(failure, Failure::Refused(_));
+        self.finish(subject, &parcel, Some(if is_owed { LATE } else { GIVEN_UP })).await;
+        if is_owed {
+            let when = if parcel.is_alert { "while an alert stands" } else { "once the flood is over" };
+            notify(format!(
+                "the webhook took a later one than {}, which is posted {when}",
+                parcel.identifier
+            ));
+            self.parcels().push_late(subject, parcel);
+        } else {
+            notify(given_up(&parcel));
+        }
+    }
+
+    /// Tries the late documents that may go now, and tells whether the receiver has taken any.
+    async fn post_late(&self, subject: &Subject, notify: &Notify) -> bool {
+        let (mut from, mut has_any) = (0, false);
+        let next = |from| self.parcels().next_late(subject, from);
+        while let Some(parcel) = next(from) {
+            let path = self.file(parcel.number, &parcel.identifier);
+            let late = path.with_added_extension(LATE);
+            let outcome = self.post(&parcel, late.clone()).await;
+            let is_done = self.parcels().end_late(subject, parcel.number, outcome.as_ref().err());
+            match outcome {
+                Ok(is_posted) => {
+                    has_any |= is_posted;
+                    blocking(move || fs::remove_file(late)).await.ok();
+                }
+                Err(Failure::Away(_)) => break,
+                Err(_) if is_done => {
+                    blocking(move || fs::rename(late, path.with_added_extension(GIVEN_UP))).await.ok();
+                    notify(given_up(&parcel));
+                }
+                Err(_) => {}
+            }
+            from = parcel.number.saturating_add(1);
+        }
+        has_any
+    }
+
+    /// Takes a document out of its lane for good. Its file is removed, or kept with a further `ending`.
+    async fn finish(&self, subject: &Subject, parcel: &Parcel, ending: Option<&'static str>) {
+        let (mut filing, Parcel { number, identifier, .. }) = (self.filing.lock().await, parcel);
+        let is_inherited = self.parcels().find(subject, identifier).is_some_and(|it| it.is_inherited);
+        if blocking(filing.posted.note(identifier, is_inherited)).await.is_err() {
+            filing.posted.unstored();
+        }
+        // A file that stays is only sent again by the next run.
+        let path = self.file(*number, identifier);
+        let put_away = move || match ending {
+            Some(ending) => fs::rename(&path, path.with_added_extension(ending)),
+            None => fs::remove_file(path),
+        };
+        blocking(put_away).await.ok();
+        self.parcels().remove(subject, *number);
     }
 
     async fn write(&self, number: u64, identifier: &str, body: Bytes) -> Result<(), FollowError> {
@@ -213,6 +271,10 @@ impl<R: Receiver> Courier<R> {
     fn parcels(&self) -> MutexGuard<'_, Parcels> {
         self.parcels.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn given_up(Parcel { identifier, .. }: &Parcel) -> String {
+    format!("{identifier} is posted no more, since the webhook refused it and took a later one")
 }
 
 /// Makes the folder, so that it outlasts a power cut, unless it is there.

@@ -1,6 +1,9 @@
 //! Which of a webhook's documents is posted next. It has no disk, socket or clock.
 //!
 //! Each rule and gauge has a lane, whose documents go in their order, and wait for no other lane's. Rules take turns.
+//!
+//! An error may be the fault of one body, so a later document can pass it. But the receiver may only have recovered between
+//! the two. So the earlier is still owed, and goes *late*, at a time when it says the same as the lane's newest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -39,6 +42,8 @@ pub(super) struct Parcel {
 #[derive(Default)]
 pub(super) struct Parcels {
     lanes: BTreeMap<Subject, Lane>,
+    /// Those that have been passed, oldest first.
+    late: BTreeMap<Subject, Vec<Parcel>>,
     /// The lanes that are posting, with whether each has failed before.
     posting: BTreeMap<Subject, bool>,
     /// When each rule last had a turn.
@@ -83,6 +88,26 @@ impl Parcels {
         if lane.parcels.is_empty() {
             self.lanes.remove(subject);
         }
+    }
+
+    pub(super) fn push_late(&mut self, subject: &Subject, parcel: Parcel) {
+        self.late.entry(subject.clone()).or_default().push(Parcel { errors: 0, ..parcel });
+    }
+
+    /// The first late one from this number on that can do no harm, even if the receiver takes it for the present.
+    pub(super) fn next_late(&self, subject: &Subject, from: u64) -> Option<Parcel> {
+        let newest = self.of(subject).last()?;
+        self.late.get(subject)?.iter().find(|it| it.number >= from && it.is_alert == newest.is_alert).cloned()
+    }
+
+    /// Takes the outcome of a late one's post, which has followed one that was taken. It tells whether that was its last.
+    pub(super) fn end_late(&mut self, subject: &Subject, number: u64, failure: Option<&Failure>) -> bool {
+        let is_done = |it: &mut Parcel| {
+            it.errors += u32::from(matches!(failure, Some(Failure::Erred(_))));
+            matches!(failure, None | Some(Failure::Refused(_))) || it.errors >= ERRORS_MAX
+        };
+        let Some(late) = self.late.get_mut(subject) else { return true };
+        late.extract_if(.., |it| it.number == number && is_done(it)).count() > 0
     }
 
     /// A lane whose turn it is. It has no other until it calls [`end_turn`](Self::end_turn).

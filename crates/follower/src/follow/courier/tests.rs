@@ -159,32 +159,50 @@ async fn one_rules_alert_waits_for_few_of_anothers() {
     assert!(taken.len() == 201 && taken[..10].contains(&"ford-0-0".into()), "{taken:?}");
 }
 
-/// What a receiver takes of two floods, if it answers everything with an error after 4 s, and recovers after so many posts.
-async fn taken_after_errors(mut errors: u32) -> Vec<String> {
-    let rig = Rig::new(move |_| match errors.checked_sub(1) {
+/// A receiver that answers everything with an error after 4 s, and recovers after so many posts.
+fn recovering(mut errors: u32) -> Rig {
+    Rig::new(move |_| match errors.checked_sub(1) {
         Some(left) => {
             errors = left;
             (4_000, Err(Failure::Erred("500".into())))
         }
         None => (7, Ok(())),
-    });
-    rig.live((0..3).map(|count| ("a", 0, count)), 1_200_000).await;
-    rig.taken()
+    })
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_recovery_from_a_long_spell_of_errors_seldom_costs_a_document() {
-    let mut losses = 0;
+async fn a_recovery_from_a_long_spell_of_errors_seldom_changes_the_order() {
+    let mut changes = 0;
     for errors in 20..60 {
-        let taken = taken_after_errors(errors).await;
-        assert!(taken.is_sorted() && taken.last().unwrap() == "a-0-2", "{taken:?}");
-        losses += u32::from(taken.len() < 3);
+        let rig = recovering(errors);
+        rig.live((0..3).map(|count| ("a", 0, count)), 1_200_000).await;
+        changes += u32::from(rig.taken() != ["a-0-0", "a-0-1", "a-0-2"]);
     }
-    assert!(losses <= 4, "{losses} of 40");
+    assert!(changes <= 4, "{changes} of 40");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a document is passed over")]
-async fn known_issue_a_receiver_that_recovers_just_as_a_later_document_is_tried_gets_the_earlier_one() {
-    assert_eq!(taken_after_errors(6).await.len(), 3, "a document is passed over");
+async fn whenever_a_receiver_recovers_it_gets_every_document_and_no_old_all_clear_last_in_a_flood() {
+    for (errors, first) in (0..60).flat_map(|errors| [(errors, 0), (errors, 1)]) {
+        let (rig, documents) = (recovering(errors), |last| (first..=last).map(|count| ("a", 0, count)));
+        rig.live(documents(2), 1_200_000).await;
+        let taken = rig.taken();
+        let flood = &taken[taken.iter().position(|it| it == "a-0-2").unwrap()..];
+        assert!(!flood.contains(&"a-0-1".into()) && flood.last().unwrap() == "a-0-2", "{errors}: {taken:?}");
+        assert!(first > 0 || taken.contains(&"a-0-0".into()), "{errors}: an alert is passed over: {taken:?}");
+
+        rig.live(documents(3), 60_000).await;
+        let taken = rig.taken();
+        assert!(documents(3).all(|it| taken.contains(&name(it))), "{errors}: one is passed over: {taken:?}");
+        assert_eq!(taken.last().unwrap(), "a-0-3");
+        assert_eq!(fs::read_dir(rig.folder.path().join("place.webhook")).unwrap().count(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_document_that_always_fails_holds_up_nothing_and_is_given_up() {
+    let rig = Rig::new(|it| (7, if it == "a-0-0" { Err(Failure::Erred("500".into())) } else { Ok(()) }));
+    rig.live((0..15).map(|count| ("a", 0, count)), 60_000).await;
+    assert_eq!(rig.taken(), Vec::from_iter((1..15).map(|count| name(("a", 0, count)))));
+    assert!(rig.folder.path().join("place.webhook/00000000-a-0-0.json.passed").exists());
 }
