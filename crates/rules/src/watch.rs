@@ -588,15 +588,16 @@ impl Watch {
         match (self.gauges.get(&sensor), self.known.heard.get(&sensor)) {
             _ if self.rule.enrolled.revoked.contains(&sensor) => Some(Doubt::Revoked),
             _ if let Some(until) = self.known.suspended.until(sensor, now) => Some(Doubt::Suspended(until)),
-            _ if let Some(it) =
-                self.known.suspended.cut_short(sensor, now).find(|it| self.rule.trusts(it)) =>
-            {
-                Some(Doubt::CutShort(it.until))
-            }
+            _ if let Some(until) = self.cut_short(sensor, NEWEST, now) => Some(Doubt::CutShort(until)),
             (Some(gauge), _) => gauge.doubt(self.rule.terms(sensor, NEWEST), now),
             (_, Some(heard)) if heard.is_alive(&self.rule, sensor, now) => None,
             _ => Some(Doubt::Overdue),
         }
+    }
+
+    /// Until when a suspension would have run that only one other officer has ended. The gauge shows nothing low before that.
+    fn cut_short(&self, sensor: SensorId, index: u64, now: LogTime) -> Option<LogTime> {
+        self.known.suspended.cut_short(sensor, now).find(|it| self.rule.trusts(it, index)).map(|it| it.until)
     }
 
     fn explain(&self, sensor: SensorId, doubt: Doubt) -> String {
@@ -688,6 +689,7 @@ impl Watch {
         let gauge = self.subject(sensor);
         if self.known.raised.contains_key(&gauge)
             && !self.known.ending.contains_key(&gauge)
+            && gauge.is_none_or(|own| self.cut_short(own, at.index, self.known.time).is_none())
             && self.are_too_few(at, self.known.time)
         {
             let (clears, gauges) = (self.known.raised[&gauge].clone(), vec![(sensor, figure)]);
@@ -706,8 +708,8 @@ impl Watch {
                 let terms = self.rule.terms(*id, at.index);
                 it.is_low_at(terms, at.time_ms) && !it.is_lost_at(terms, logged)
             };
-            !(self.is_heard(*id)
-                || self.gauges.get(id).is_some_and(is_low)
+            let seems_low = self.is_heard(*id) || self.gauges.get(id).is_some_and(is_low);
+            !(seems_low && self.cut_short(*id, at.index, logged).is_none()
                 || self.rule.is_excused(*id, at.index))
         };
         let still_hold = || self.holdouts.iter().filter(|id| may_be_high(id)).count() >= agree;

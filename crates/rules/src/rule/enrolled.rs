@@ -24,8 +24,8 @@ pub(crate) struct Enrolled {
     pub(crate) revoked: BTreeSet<SensorId>,
     /// Under a rule on silence, each gauge's revocations, in order.
     excuses: Vec<Excuse>,
-    /// For each officer, the index before which it signed with keys that are since revoked or replaced.
-    retired: BTreeMap<SensorId, u64>,
+    /// For each officer, the indices from which a key was revoked or replaced.
+    retired: BTreeMap<SensorId, Vec<u64>>,
     epoch: u32,
     /// For each earlier roster, the index at which it ended and the number of its sensors.
     counts: Vec<(u64, usize)>,
@@ -83,9 +83,10 @@ impl Rule {
         own.filter_map(|it| it.times.as_ref())
     }
 
-    /// Whether the key that signed this is still in use.
-    pub(crate) fn trusts(&self, said: &Suspension) -> bool {
-        self.enrolled.retired.get(&said.officer).is_none_or(|end| *end <= said.index)
+    /// Whether the key that signed this is still in use at an index.
+    pub(crate) fn trusts(&self, said: &Suspension, index: u64) -> bool {
+        let mut ends = self.enrolled.retired.get(&said.officer).into_iter().flatten();
+        ends.all(|end| *end <= said.index || index < *end)
     }
 
     pub(crate) fn follow(&mut self, roster: &Roster) {
@@ -111,11 +112,10 @@ impl Rule {
         self.enrolled.revoked =
             ids().filter(|id| roster.sensor(*id).is_some_and(|it| !it.is_active())).collect();
         let retired = |id| {
-            let key = roster.sensor(id)?.active_key();
-            let others = roster.sensor_records(id).filter(|(_, it)| key.is_none() || it.active_key() != key);
-            Some((id, others.map(|(end, _)| end).max()?))
+            let keys = Vec::from_iter(roster.sensor_records(id).map(|(end, it)| (end, it.active_key())));
+            (id, keys.windows(2).filter(|it| it[0].1 != it[1].1).map(|it| it[0].0).collect())
         };
-        self.enrolled.retired = roster.officers().filter_map(retired).collect();
+        self.enrolled.retired = roster.officers().map(retired).collect();
         if self.take == Take::Silence {
             let time_before = |index| {
                 let closing = &roster.transitions().find(|it| it.closing.size() == index)?.closing;

@@ -56,3 +56,38 @@ fn known_issue_a_clock_that_is_set_back_a_day_in_a_flood_soon_has_its_all_clear(
     assert_eq!(log.live(0, &[(2_000, 4.0)]), "!");
     assert!(log.live(-1_440, &every_two_minutes(562..900, |_| 1.0)).contains('o'), "the alert stands");
 }
+
+/// The gauge says by a gap that the next row may be another station's.
+#[test]
+#[should_panic(expected = "a false alert")]
+fn known_issue_a_level_that_is_signed_in_doubt_raises_no_alert() {
+    let mut log = Log::with_period(2, LEVEL);
+    log.live(0, &every_two_minutes(0..20, |_| 1.0));
+    assert_eq!(log.gap().live(0, &[(20, 4.0)]), ".", "a false alert");
+}
+
+/// The network sends one uplink twice, and each is dated on its arrival.
+#[test]
+#[should_panic(expected = "a false alert")]
+fn known_issue_rain_that_is_sent_again_on_time_counts_once() {
+    let rows = [(0, 0.0), (15, 0.0), (30, 20.0), (31, 20.0)];
+    assert_eq!(Log::with_period(15, SUM).live(0, &rows), "....", "a false alert");
+}
+
+/// The river rises 0.52 m in 14 minutes from minute 30 on. In the outage the clock loses two minutes, and gains them again.
+#[test]
+#[should_panic(expected = "the window is cut short")]
+fn known_issue_a_clock_that_falls_behind_and_is_set_right_in_one_outage_shortens_no_window() {
+    let answer = |lag_s: u64| {
+        let mut log = Log::with_period(2, RISE);
+        log.live(0, &every_two_minutes(0..18, |_| 1.0));
+        for minute in (18..=48_u64).step_by(2) {
+            let behind_s = lag_s * 6_u64.saturating_sub(minute.abs_diff(32) / 2) / 6;
+            let level = 1.0 + 0.52 * minute.saturating_sub(30) as f64 / 14.0;
+            log.at_minute(minute.max(44)).read(0, 60 * minute - behind_s, &format!("level={level:.3}"));
+        }
+        log.answer()
+    };
+    assert_eq!(answer(0), Answer::Alert);
+    assert_eq!(answer(120), Answer::Alert, "the window is cut short");
+}

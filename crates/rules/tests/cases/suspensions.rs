@@ -276,6 +276,43 @@ fn a_gauge_that_another_officer_has_resumed_alerts_and_is_clear_once_the_time_is
     assert_eq!(night.documents.len(), 1);
 }
 
+/// The gauge was suspended in a flood, for reading too low.
+#[test]
+fn one_key_brings_about_no_all_clear_by_ending_another_officers_suspension() {
+    let agreed = ONE.replace("= 0 }", "= 0, gauge-1 = 1 }") + "; agree = 2";
+    for (keys, is_confirmed) in [(ONE, true), (ONE, false), (&agreed, true), (&agreed, false)] {
+        let mut night = Night::new(keys);
+        assert_eq!([night.tick(&[5.0, 5.0]), night.suspend(0, 10)], [Alert, Unknown]);
+        night.tick(&[0.0, 5.0]);
+        night.suspend_as(OFFICERS[1], 0, 0);
+        assert_eq!([(); 5].map(|()| night.tick(&[0.0, 5.0])), [Unknown; 5]);
+        assert_eq!(night.documents.len(), 1, "one key has brought about an all-clear");
+        if is_confirmed {
+            night.suspend(0, 0);
+        }
+        (0..if is_confirmed { 2 } else { 6 }).for_each(|_| _ = night.tick(&[0.0, 5.0]));
+        assert!(night.answer() == Clear && night.documents[1].is_all_clear());
+    }
+}
+
+/// A thief with that key says just what its officer would say after a repair.
+#[test]
+#[should_panic(expected = "one key has opened the gate")]
+fn known_issue_one_key_cannot_open_a_gate_by_ending_its_own_suspension() {
+    let mut night = Night::new(ONE);
+    assert_eq!([night.suspend(0, 600), night.tick(&[0.0]), night.suspend(0, 0)], [Unknown; 3]);
+    assert_eq!([(); 3].map(|()| night.tick(&[0.0])), [Unknown; 3], "one key has opened the gate");
+}
+
+#[test]
+#[should_panic(expected = "the suspension has ended")]
+fn known_issue_a_suspension_outlasts_a_step_back_of_the_nodes_clocks() {
+    let mut night = Night::new(ONE);
+    night.suspend(0, 600);
+    let time = LogTime::new(1, night.now().seconds().unwrap() - 120).unwrap();
+    assert!(night.watches[0].is_suspended(SensorId(0), time), "the suspension has ended");
+}
+
 /// The valley is down for a minute, which is no leap that every follower sees. The clock is three minutes ahead.
 #[test]
 #[should_panic(expected = "the flood is hidden")]
