@@ -3,16 +3,19 @@
 //! The operator states each rule's address, so no change of the rules moves one. Zero means *unknown* everywhere, since
 //! that is what a PLC holds before its first read. A state's life is checked at each request, and not when it came.
 //!
+//! The follower's clocks do not show a pause of its whole machine, but a PLC that has had no answers connects again. So a
+//! client whose last connection has lasted is told `clear` only by a view that is newer than its next one.
+//!
 //! The four reads are parsed here, because a malformed write makes the server of `tokio-modbus` panic. See
 //! `journal/decisions/plcs-and-webhooks.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -33,6 +36,9 @@ const HEARTBEATS: RangeInclusive<u16> = 10..=32_767;
 const CONNECTIONS_MAX: usize = 64;
 /// For so long after an answer, a connection ranks above one that has just come and has had none.
 const LIVELY_MS: u64 = 5_000;
+/// A connection lasts if its answers span this long. A client that connects for each poll cannot wait for a newer view.
+const LASTING_MS: u64 = 5_000;
+const CLIENTS_MAX: usize = 1_024;
 
 // These are the specification's.
 const PDU_BYTES_MAX: usize = 253;
@@ -59,6 +65,24 @@ struct Table {
     registers: BTreeMap<u16, String>,
     heartbeat: u16,
     state: Option<State>,
+}
+
+/// The clients that have had a lasting connection, each with the time at which it first came back from that, if it has.
+#[derive(Default)]
+struct Clients(BTreeMap<IpAddr, Option<Clocks>>);
+
+impl Clients {
+    fn note_lasting(&mut self, client: IpAddr) {
+        if self.0.len() >= CLIENTS_MAX && !self.0.contains_key(&client) {
+            self.0.pop_last();
+        }
+        self.0.insert(client, None);
+    }
+
+    /// Takes a new connection. It gives the moment that a view must be newer than, to tell it `clear`.
+    fn connect(&mut self, client: IpAddr, now: Clocks) -> Option<Clocks> {
+        self.0.get_mut(&client).map(|back| back.get_or_insert(now).clone())
+    }
 }
 
 impl Server {
@@ -91,8 +115,9 @@ impl Server {
         let (mut tasks, started) = (JoinSet::new(), Instant::now());
         // Each with its rank, which is when it came, or a little after its last answer.
         let mut open: Vec<(AbortHandle, Arc<AtomicU64>)> = Vec::new();
+        let clients = Arc::new(Mutex::new(Clients::default()));
         loop {
-            let Ok((stream, _)) = self.listener.accept().await else {
+            let Ok((stream, client)) = self.listener.accept().await else {
                 sleep(RETRY_AFTER).await;
                 continue;
             };
@@ -104,15 +129,30 @@ impl Server {
                 open.remove(quietest).0.abort();
             }
             let answered = Arc::new(AtomicU64::new(started.elapsed().as_millis() as u64));
-            let theirs = answered.clone();
-            let note = move || theirs.store(LIVELY_MS + started.elapsed().as_millis() as u64, Relaxed);
-            open.push((tasks.spawn(converse(stream, self.table.subscribe(), note)), answered));
+            let back =
+                clients.lock().unwrap_or_else(PoisonError::into_inner).connect(client.ip(), Clocks::now());
+            let (theirs, clients, mut first_ms) = (answered.clone(), clients.clone(), None);
+            let note = move || {
+                let now_ms = started.elapsed().as_millis() as u64;
+                theirs.store(LIVELY_MS + now_ms, Relaxed);
+                // Once is enough. More would have a client that polls beside this one wait each time.
+                if now_ms.saturating_sub(*first_ms.get_or_insert(now_ms)) >= LASTING_MS {
+                    first_ms = Some(u64::MAX);
+                    clients.lock().unwrap_or_else(PoisonError::into_inner).note_lasting(client.ip());
+                }
+            };
+            open.push((tasks.spawn(converse(stream, self.table.subscribe(), back, note)), answered));
         }
     }
 }
 
 /// Answers requests until the client leaves, or sends what is not Modbus TCP. Any unit id will do.
-async fn converse(mut stream: TcpStream, table: watch::Receiver<Table>, note: impl Fn()) -> io::Result<()> {
+async fn converse(
+    mut stream: TcpStream,
+    table: watch::Receiver<Table>,
+    back: Option<Clocks>,
+    mut note: impl FnMut(),
+) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let (mut header, mut request) = ([0; 7], [0; PDU_BYTES_MAX]);
     loop {
@@ -120,7 +160,7 @@ async fn converse(mut stream: TcpStream, table: watch::Receiver<Table>, note: im
         let [first, second, 0, 0, 0, length @ 2..=254, unit] = header else { return Ok(()) };
         let request = &mut request[..usize::from(length) - 1];
         stream.read_exact(request).await?;
-        let answer = table.borrow().answer(request, &Clocks::now());
+        let answer = table.borrow().answer(request, &Clocks::now(), back.as_ref());
         let answer = answer.unwrap_or_else(|exception| vec![request[0] | 0x80, exception]);
         let header = [first, second, 0, 0, 0, answer.len() as u8 + 1, unit];
         stream.write_all(&[&header[..], &answer].concat()).await?;
@@ -148,8 +188,8 @@ impl Table {
             .collect()
     }
 
-    /// The PDU that answers this one, or else the exception's code.
-    fn answer(&self, request: &[u8], now: &Clocks) -> Result<Vec<u8>, u8> {
+    /// The PDU that answers this one, or else the exception's code. It says `clear` only by a view that is newer than `back`.
+    fn answer(&self, request: &[u8], now: &Clocks, back: Option<&Clocks>) -> Result<Vec<u8>, u8> {
         let (function, first, count) = match *request {
             [function @ 1..=4, a, b, c, d] => {
                 (function, u16::from_be_bytes([a, b]), u16::from_be_bytes([c, d]))
@@ -163,7 +203,9 @@ impl Table {
         }
         let last = first.checked_add(count - 1).ok_or(ILLEGAL_ADDRESS)?;
         let state = self.state.as_ref().filter(|it| it.check_life(None, now).is_ok());
-        let words = Vec::from_iter((first..=last).map(|address| self.word(address, state)));
+        let is_new = state.zip(back).is_none_or(|(state, back)| state.is_newer_than(back));
+        let words = (first..=last).map(|address| self.word(address, state));
+        let words = Vec::from_iter(words.map(|word| if word == CLEAR && !is_new { UNKNOWN } else { word }));
         let data: Vec<u8> = if is_of_bits {
             let byte =
                 |eight: &[u16]| eight.iter().rfold(0, |byte, word| byte << 1 | u8::from(*word == CLEAR));
@@ -213,10 +255,13 @@ mod tests {
 
     #[test]
     fn a_state_that_nothing_replaces_expires() {
-        assert_eq!(table().answer(&[3, 0, 0, 0, 4], &at(3_999)), Ok(vec![3, 8, 0, 10, 0, 1, 0, 2, 0, 0]));
-        assert_eq!(table().answer(&[2, 0, 0, 0, 10], &at(3_999)), Ok(vec![2, 2, 0b10, 0b10]));
-        assert_eq!(table().answer(&[4, 0, 1, 0, 2], &at(4_000)), Ok(vec![4, 4, 0, 0, 0, 0]));
-        assert_eq!(table().answer(&[1, 0, 0, 0, 10], &at(4_000)), Ok(vec![1, 2, 0, 0]));
+        assert_eq!(
+            table().answer(&[3, 0, 0, 0, 4], &at(3_999), None),
+            Ok(vec![3, 8, 0, 10, 0, 1, 0, 2, 0, 0])
+        );
+        assert_eq!(table().answer(&[2, 0, 0, 0, 10], &at(3_999), None), Ok(vec![2, 2, 0b10, 0b10]));
+        assert_eq!(table().answer(&[4, 0, 1, 0, 2], &at(4_000), None), Ok(vec![4, 4, 0, 0, 0, 0]));
+        assert_eq!(table().answer(&[1, 0, 0, 0, 10], &at(4_000), None), Ok(vec![1, 2, 0, 0]));
     }
 
     #[test]
@@ -224,7 +269,7 @@ mod tests {
         let (mut table, changed) = (table(), state(&[("a-new-one", "clear"), ("siren", "alert")]));
         assert_eq!(table.mismatches(&changed).len(), 3);
         table.take(Some(changed));
-        assert_eq!(table.answer(&[3, 0, 1, 0, 3], &at(0)), Ok(vec![3, 6, 0, 0, 0, 2, 0, 0]));
+        assert_eq!(table.answer(&[3, 0, 1, 0, 3], &at(0), None), Ok(vec![3, 6, 0, 0, 0, 2, 0, 0]));
     }
 
     #[test]
@@ -243,7 +288,7 @@ mod tests {
         for _ in 0..100_000 {
             let byte = |rng: &mut StdRng| [0, 1, 3, 7, 125, 208, 255, rng.random()][rng.random_range(0..8)];
             let request = Vec::from_iter((0..rng.random_range(1..8)).map(|_| byte(rng)));
-            if let Ok(answer) = table.answer(&request, &at(0)) {
+            if let Ok(answer) = table.answer(&request, &at(0), None) {
                 assert!(answer.len() <= PDU_BYTES_MAX && answer.len() == usize::from(answer[1]) + 2);
                 answered += 1;
             }
@@ -251,11 +296,47 @@ mod tests {
         assert!(answered > 100);
     }
 
-    /// The whole machine was paused for an hour, and its clocks with it. No proof has come since it woke.
+    /// The whole machine was paused with its clocks, and the PLC has given its connection up.
+    #[tokio::test]
+    async fn a_plc_that_comes_back_from_a_lasting_connection_is_told_clear_only_by_a_newer_view() {
+        let modbus = Modbus { address: ([127, 0, 0, 1], 0).into(), registers: table().registers };
+        let server = Server::bind(modbus).await.unwrap();
+        let prove = || {
+            let mut state = table().state.unwrap();
+            (state.issued, state.valid_ms, state.age_ms) = (Clocks::now(), 3_600_000, Some(0));
+            server.table.send_modify(|table| table.take(Some(state)));
+        };
+        let connect = async || TcpStream::connect(server.listener.local_addr().unwrap()).await.unwrap();
+        let poll = async |plc: &mut TcpStream| {
+            let mut answer = [0; 13];
+            plc.write_all(&[0, 1, 0, 0, 0, 6, 1, 3, 0, 1, 0, 2]).await.unwrap();
+            plc.read_exact(&mut answer).await.unwrap();
+            [answer[10], answer[12]].map(u16::from)
+        };
+        let clients = async {
+            prove();
+            assert_eq!(poll(&mut connect().await).await, [CLEAR, ALERT]);
+            let mut plc = connect().await;
+            assert_eq!(poll(&mut plc).await, [CLEAR, ALERT], "one that connects for each poll does not wait");
+            tokio::time::pause();
+            tokio::time::advance(std::time::Duration::from_millis(LASTING_MS)).await;
+            tokio::time::resume();
+            assert_eq!([poll(&mut plc).await, poll(&mut plc).await], [[CLEAR, ALERT]; 2]);
+            assert_eq!(poll(&mut connect().await).await, [UNKNOWN, ALERT]);
+            plc = connect().await;
+            assert_eq!(poll(&mut plc).await, [UNKNOWN, ALERT]);
+            while poll(&mut plc).await != [CLEAR, ALERT] {
+                prove();
+            }
+        };
+        tokio::select! { () = clients => {}, never = server.accept() => never }
+    }
+
+    /// The machine was paused for an hour with its clocks, and no proof has come since. The PLC has kept its connection.
     #[test]
     #[should_panic(expected = "clear on a view that is an hour old")]
     fn known_issue_a_follower_that_wakes_with_its_clocks_says_no_clear_before_a_new_proof() {
-        let answer = table().answer(&[3, 0, 1, 0, 1], &at(1));
+        let answer = table().answer(&[3, 0, 1, 0, 1], &at(1), None);
         assert_ne!(answer, Ok(vec![3, 2, 0, CLEAR as u8]), "clear on a view that is an hour old");
     }
 }
