@@ -45,6 +45,7 @@ class Edition:
         self.sensor_keys = [bytes.fromhex(sensor["key"]) for sensor in sensors]
         self.sensor_names: list[str] = [sensor["name"] for sensor in sensors]
         self.revoked = {number for number, it in enumerate(sensors) if it.get("status", "active") != "active"}
+        self.officers = {number for number, it in enumerate(sensors) if it.get("officer") is True}
 
         self._node_keys = [bytes.fromhex(node[field]) for node in nodes for field in ("key", "vote_key")]
         holder_keys = [bytes.fromhex(holder["key"]) for holder in authority["holder"]]
@@ -88,6 +89,9 @@ class Edition:
                 leavers = change.get("leavers", []) if kind == "node" else []
                 table[kind] = [records[number] for number in range(len(records)) if number not in leavers]
             return type(self)(table, self, text_summary(text))
+
+    def active_key(self, sensor: int) -> bytes | None:
+        return None if sensor in self.revoked else self.sensor_keys[sensor]
 
     def has_lost(self, round: int) -> bool:
         """Whether a round of this epoch or a later one is of a log that was lost before a restore."""

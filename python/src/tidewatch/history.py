@@ -6,14 +6,16 @@ By the gauge's clock, f + 1 nodes say where to find the readings that were dated
 from bisect import bisect_left
 from collections.abc import Callable, Generator, Iterator
 from contextlib import closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from datetime import datetime
 from itertools import groupby, pairwise
 from typing import Any, Literal, NamedTuple
 
 from .chains import State, time_bits
+from .corrections import Correction, corrected, in_force
 from .entry import Entry, Gap, Kind, LogTime, Measurement, Reading
 from .errors import Invalid, decoding, require
+from .figures import is_possible
 from .proofs import Receipt, Seal, StateProof, TimeProof
 from .roster import Roster
 
@@ -23,17 +25,6 @@ Clock = Literal["gauge", "log"]
 _LEEWAY_MS, _ZONES_MS, _PERIOD_MS = 120_000, 26 * 3_600_000, 5_000
 _PLACES_MAX = 16
 _SECONDS_MAX = 2**48 - 1
-# What a working instrument can give, and what loggers print when a measurement fails.
-_VALID: dict[int, tuple[int, int]] = {
-    Kind.LEVEL: (-90, 6000),
-    Kind.RAIN: (0, 2000),
-    Kind.FLOW: (-20_000, 500_000),
-    Kind.BATTERY: (0, 90),
-    Kind.TEMPERATURE: (-60, 80),
-    Kind.VELOCITY: (-30, 30),
-}
-_FAILURE_CODES = {999, 999.9, 999.99, 6999, 7999, 9999, 9999.9, 9999.99, 32767, 32768, 65535, 99999, 999999}
-_NEGATIVE_FAILURE_CODES = {-99, -99.9, -99.99}
 
 
 class Logged(NamedTuple):
@@ -49,26 +40,38 @@ class History:
     """All that a sensor reported in a span and was saved before the question, in the order of `clock`.
 
     `may_lack_ahead` is true if too few nodes could say where readings are that were dated far ahead.
+    `raw` has the readings that officers have corrected, as signed and by number.
+    One whose values are all rejected is only there.
     """
 
     clock: Clock
     readings: list[Logged]
     gaps: list[Gap]
     may_lack_ahead: bool = False
+    raw: dict[int, Reading] = field(default_factory=dict)
+
+    def corrected(self, corrections: list[Correction]) -> "History":
+        """What these corrections make of its raw readings."""
+        pairs = [(it, corrected(it.reading, corrections)) for it in self.readings]
+        readings = [it._replace(reading=own) for it, own in pairs if own]
+        raw = {it.reading.number: it.reading for it, own in pairs if own != it.reading}
+        return replace(self, readings=readings, raw=raw)
 
     def crest(self, kind: int = Kind.LEVEL) -> tuple[Measurement, Reading] | None:
-        """The highest plausible value of a kind, and the first reading that had it."""
-        least, most = _VALID.get(kind, (float("-inf"), float("inf")))
-        found = (
-            (measured, it.reading)
-            for it in self.readings
-            for measured in it.reading.measurements
-            if measured.kind == kind
-            and least <= (value := float(measured.quantity)) <= most
-            and value not in _NEGATIVE_FAILURE_CODES
-            and (abs(value) if kind in _VALID else -value) not in _FAILURE_CODES
-        )
-        return max(found, key=lambda it: (it[0].quantity, -it[1].time_ms), default=None)
+        """The highest value of a kind that is no failure code, and the first reading that had it.
+
+        By the gauge's clock, a later value for the same date replaces the first, if that is a whole second.
+        """
+        standing: dict[tuple[int, int, int], tuple[Measurement, Reading]] = {}
+        for reading in sorted((it.reading for it in self.readings), key=lambda it: it.number):
+            signed = [it for it in self.raw.get(reading.number, reading).measurements if it.kind == kind]
+            for place, value in enumerate(it for it in reading.measurements if it.kind == kind):
+                can_be_corrected = self.clock == "gauge" and reading.time_ms % 1000 == 0
+                slot = (reading.time_ms, 0 if can_be_corrected else reading.number, place)
+                is_new = slot not in standing or standing[slot][0].quantity != value.quantity
+                if is_new and (is_possible(signed[place]) or is_possible(value)):
+                    standing[slot] = value, reading
+        return max(standing.values(), key=lambda it: (it[0].quantity, -it[1].time_ms), default=None)
 
 
 class Span:
@@ -126,6 +129,17 @@ class Search:
         for _, group in groupby(gaps, lambda it: it[1].logged and it[1].logged.era):
             of_era = list(group)
             yield from of_era[bisect_left(of_era, True, key=lambda it: self._may_concern(span, *it)) :]
+
+    def corrections(self, span: Span) -> list[Correction]:
+        """Those that were in force at `newest`, with proof that no statement is left out."""
+        end, entries = self.newest.mark.index, []
+        for officer in self.roster.at(end).officers:
+            state = StateProof.from_json(self.get(f"/v1/sensors/{officer}/state"))
+            require(state.sensor == officer and state.mark.index >= end, "the state is another, or too old")
+            self.meet(state.mark.seal)
+            state.verify(self.roster)
+            entries += [it for it in self._between(officer, None, state, span) if it[0] < end]
+        return in_force(self.roster, sorted(entries, key=lambda it: it[0]))
 
     def _may_concern(self, span: Span, index: int, gap: Entry) -> bool:
         """Log time lags after an outage, so only a later mark shows that a gap came before the span."""

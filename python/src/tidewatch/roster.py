@@ -96,10 +96,13 @@ class Roster:
         """What a sensor signs."""
         return tag("tidewatch/1/entry") + self.network + bytes(payload)
 
+    def at(self, index: int) -> Edition:
+        """The edition that was in force at an index."""
+        return self._editions[bisect_left(self._closings, index, key=lambda it: it.index)]
+
     def verify_entry(self, entry: Entry, index: int | None = None) -> None:
         """Raises `Invalid` unless its sensor has signed the entry, with its key of now or of an index."""
-        ended = -1 if index is None else bisect_left(self._closings, index, key=lambda it: it.index)
-        edition, sensor = self._editions[ended], entry.payload.sensor
+        edition, sensor = self._editions[-1] if index is None else self.at(index), entry.payload.sensor
         require(sensor < len(edition.sensor_keys), "the roster has no such sensor")
         require(sensor not in edition.revoked, "the sensor is revoked")
         is_signed = ed25519_holds(edition.sensor_keys[sensor], self.message(entry.signed), entry.signature)
