@@ -596,3 +596,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Two stations in one file passed for one with a state](bug-two-stations-pass-for-a-state.md)
 - [Other people's devices filled a fleet's disk](bug-unknown-devices-fill-a-fleets-disk.md)
 - [True documents were unverified after an edit of `valid`](bug-verify-kept-a-figure-that-followers-void.md)
+- [One officer's key could bring about an all-clear](bug-one-key-brought-an-all-clear.md)
+- [A follower that woke from a pause told a PLC `clear`](bug-woken-follower-told-a-plc-clear.md)
+- [Series, crests, the chart and Python disagreed on a span](bug-readers-disagreed-on-a-span.md)
+- [`evidence` could not prove one minute of 4,000 gauges](bug-evidence-of-many-gauges-was-too-large.md)

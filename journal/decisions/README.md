@@ -199,6 +199,7 @@ In the order of their writing: the later ones revise the earlier.
 | [what-a-restore-rests-on](what-a-restore-rests-on.md) | How do a restore and a client with an old roster do without one witness's word? |
 | [clocks-that-gain](clocks-that-gain.md) | How does a gate stay shut under a clock that gains, and how far should a follower look for old values and unsaved readings? |
 | [series](series.md) | How does an analyst get a month of 50 gauges as one table? |
+| [which-values-count](which-values-count.md) | Which values count in a crest, a series or a chart? |
 | [shared-queues](shared-queues.md) | What should nodes do when a link that they share is full? |
 | [catching-up-at-home](catching-up-at-home.md) | How does a site that comes back fetch its history only once? |
 | [weak-points](weak-points.md) | How can the margin count links? |

@@ -1,7 +1,9 @@
 //! Gauges' values at a fixed step, as a table with a column for each gauge. A step without a value stays empty.
 //!
-//! A gauge that has lost its spool logs its file again, which would double a sum. To remember each value would take memory
-//! for the whole span, so only the cells that got a value out of order are counted again, in further passes.
+//! A row can be corrected or logged again, so only [`Figures`] count. To remember each value would take memory for the
+//! whole span, so only the cells that got a value out of order are counted again, in further passes.
+//!
+//! A sum that lacks a row would be too low, so it is left empty where a gap borders on its step.
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -12,13 +14,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_proof::{
-    Corrections, Entry, Kind, Measurement, Reading, Roster, SensorId, SpanClock, TimeSpan,
+    Corrections, Entry, Figures, Kind, Occasion, Payload, Reading, Roster, SensorId, SpanClock, TimeSpan,
 };
 
 use crate::export::{TIME_MS_MAX, as_cell, gauge_name, timestamp};
 
 /// The most steps times gauges in one table.
 const CELLS_MAX: u64 = 100_000_000;
+/// So many borders of gaps are remembered. A gauge that has further ones gets no sums.
+const BORDERS_MAX: usize = 200_000;
 
 /// What stands for the values of one step.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -69,6 +73,8 @@ pub struct Series {
     columns: Vec<Option<u32>>,
     /// The columns' names, as the layout has them.
     names: Vec<String>,
+    /// Each column's period for that kind, if the roster states one.
+    periods_ms: Vec<Option<u64>>,
 }
 
 /// Some rows of a series, which take entries in any order.
@@ -81,15 +87,30 @@ pub struct Grid {
     /// Each column's latest date so far, and the cells that have had a value which was not later than that.
     latest: Vec<Option<u64>>,
     is_doubtful: Vec<bool>,
+    /// The cells that may lack a row.
+    is_short: Vec<bool>,
+    gaps: Gaps,
     recount: Option<Recount>,
+}
+
+/// The gaps of a series' gauges. They have no dates, so the readings on either side place them.
+#[derive(Default)]
+struct Gaps {
+    /// The column and the number of each such reading, and whether it follows the gap.
+    borders: HashSet<(u32, u64, bool)>,
+    /// The columns that have too many.
+    riddled: HashSet<usize>,
+    /// Each column's highest number among the readings that the grid has had, and its lowest.
+    numbers: Vec<(u64, u64)>,
+    /// Whether one has come after a reading that may border on it.
+    is_late: bool,
 }
 
 /// A further pass, which counts one share of the doubtful cells' values.
 struct Recount {
     share: u64,
     shares: u64,
-    /// Each value's column, its place among its reading's values, its date and its bits.
-    seen: HashSet<(u32, u32, u64, u64)>,
+    seen: Figures,
 }
 
 impl FromStr for Stat {
@@ -126,7 +147,9 @@ impl Series {
             names.push(label(gauge_name(roster, *sensor), *sensor, asked.layout));
             true
         });
-        let series = Self { asked, columns, names };
+        let period = |id: &SensorId| Some(roster.sensor(*id)?.period(asked.kind)?.as_millis() as u64);
+        let periods_ms = asked.sensors.iter().map(period).collect();
+        let series = Self { asked, columns, names, periods_ms };
         match series.rows().saturating_mul(series.width() as u64) {
             0 => Err("name at least one gauge".into()),
             1..=CELLS_MAX => Ok(Arc::new(series)),
@@ -171,31 +194,83 @@ impl Series {
         self.asked.step.as_millis() as u64
     }
 
-    /// The corrected values of a reading. Those that no working instrument gives are left out, as from a crest.
-    fn values(&self, reading: &Reading) -> impl Iterator<Item = f64> {
-        let own = reading.values().iter().filter(|it| it.kind == self.asked.kind);
-        let corrected =
-            |raw: &Measurement| self.asked.corrections.apply(reading.sensor, reading.time_ms, *raw);
-        own.filter(|it| it.is_plausible()).filter_map(corrected).map(|it| it.to_f64())
+    /// The row of this date.
+    fn row(&self, time_ms: u64) -> Option<u64> {
+        let dates = self.dates();
+        dates.contains(&time_ms).then(|| (time_ms - dates.start) / self.step_ms())
+    }
+
+    /// Whether the row before this reading, or the one after it, would have been in the same step.
+    fn shares_step(&self, column: usize, reading: &Reading, is_before: bool) -> bool {
+        let has_kind = reading.values().iter().any(|it| it.kind == self.asked.kind);
+        let period_ms = self.periods_ms[column].filter(|_| has_kind).unwrap_or(1);
+        let other_ms = match is_before {
+            true => reading.time_ms.checked_sub(period_ms),
+            false => reading.time_ms.checked_add(period_ms),
+        };
+        other_ms.and_then(|ms| self.row(ms)) == self.row(reading.time_ms)
+    }
+}
+
+impl Gaps {
+    fn take(&mut self, column: usize, from: u64, to: u64) {
+        let (highest, lowest) = self.numbers[column];
+        for (number, follows) in [(from.saturating_sub(1), false), (to.saturating_add(1), true)] {
+            let border = (column as u32, number, follows);
+            if self.borders.len() < BORDERS_MAX {
+                self.is_late |= self.borders.insert(border) && (lowest..=highest).contains(&number);
+            } else if !self.borders.contains(&border) {
+                self.riddled.insert(column);
+            }
+        }
+    }
+
+    /// Takes a reading's number. For each gap that it borders on, it tells whether it follows that.
+    fn beside(&mut self, column: usize, number: u64) -> impl Iterator<Item = bool> {
+        let (highest, lowest) = &mut self.numbers[column];
+        (*highest, *lowest) = (number.max(*highest), number.min(*lowest));
+        let borders = &self.borders;
+        [false, true].into_iter().filter(move |follows| borders.contains(&(column as u32, number, *follows)))
     }
 }
 
 impl Grid {
     /// These rows, with no values yet.
     pub fn new(series: Arc<Series>, rows: Range<u64>) -> Self {
-        let cells = (rows.end - rows.start) as usize * series.width();
-        let (figures, counts, is_doubtful) = (vec![0.0; cells], vec![0; cells], vec![false; cells]);
-        Self { latest: vec![None; series.width()], series, rows, figures, counts, is_doubtful, recount: None }
+        let (cells, width) = ((rows.end - rows.start) as usize * series.width(), series.width());
+        Self {
+            series,
+            rows,
+            figures: vec![0.0; cells],
+            counts: vec![0; cells],
+            latest: vec![None; width],
+            is_doubtful: vec![false; cells],
+            is_short: vec![false; cells],
+            gaps: Gaps { numbers: vec![(0, u64::MAX); width], ..Gaps::default() },
+            recount: None,
+        }
+    }
+
+    /// Other rows of the same series, which need only their own readings, since it has had the gaps.
+    pub fn followed_by(self, rows: Range<u64>) -> Self {
+        let Self { series, gaps, figures, counts, .. } = self;
+        drop((figures, counts));
+        Self { gaps: Gaps { is_late: false, ..gaps }, ..Self::new(series, rows) }
     }
 
     /// Ends a pass, and tells whether the grid needs all entries once more. A pass remembers about `values_max` at most.
     pub fn needs_pass(&mut self, values_max: u64) -> bool {
-        if let Some(Recount { share, shares, seen }) = &mut self.recount {
-            (*share, *seen) = (*share + 1, HashSet::new());
-            return share < shares;
+        if let Some(recount) = &mut self.recount {
+            recount.share += 1;
+            let (seen, is_left) = (std::mem::take(&mut recount.seen), recount.share < recount.shares);
+            for (occasion, value, ()) in seen.standing() {
+                let cell = self.series.column(occasion.sensor).and_then(|it| self.cell(it, occasion.time_ms));
+                self.count(cell.expect("it was taken for that cell"), value.to_f64());
+            }
+            return is_left;
         }
-        let shares = self.empty_doubtful().div_ceil(values_max);
-        self.recount = Some(Recount { share: 0, shares, seen: HashSet::new() });
+        let shares = self.empty_doubtful().div_ceil(values_max).max(self.gaps.is_late.into());
+        self.recount = Some(Recount { share: 0, shares, seen: Figures::default() });
         shares > 0
     }
 
@@ -212,41 +287,68 @@ impl Grid {
 
     /// Takes any entry, and tells `note` the row of each reading that the series has, whether or not it is among these.
     pub fn take(&mut self, entry: &Entry, mut note: impl FnMut(u64)) {
-        let (series, dates) = (&*self.series, self.series.dates());
-        let Some(column) = series.column(entry.sensor()) else { return };
-        let mut cell_of = |time_ms| {
-            let row = dates.contains(&time_ms).then(|| (time_ms - dates.start) / series.step_ms())?;
-            note(row);
-            self.rows.contains(&row).then(|| (row - self.rows.start) as usize * series.width() + column)
+        let series = self.series.clone();
+        let (Some(column), is_sum) = (series.column(entry.sensor()), series.asked.stat == Stat::Sum) else {
+            return;
+        };
+        let mut cell_of = |grid: &Self, time_ms| {
+            note(series.row(time_ms)?);
+            grid.cell(column, time_ms)
         };
         // To decode a reading costs as much as all else.
-        if !entry.is_pack() && entry.time_ms().and_then(&mut cell_of).is_none() {
+        if !entry.is_pack() && !entry.is_gap() && entry.time_ms().and_then(|ms| cell_of(self, ms)).is_none() {
             return;
         }
-        for reading in entry.readings() {
-            let Some(cell) = cell_of(reading.time_ms) else { continue };
-            let (figure, count) = (&mut self.figures[cell], &mut self.counts[cell]);
-            for (place, value) in (0..).zip(series.values(&reading)) {
-                if let Some(Recount { share, shares, seen }) = &mut self.recount {
-                    let key = (column as u32, place, reading.time_ms, value.to_bits());
-                    let own = || BuildHasherDefault::<DefaultHasher>::new().hash_one(key) % *shares;
-                    if !(self.is_doubtful[cell] && own() == *share && seen.insert(key)) {
-                        continue;
+        for payload in entry.payloads() {
+            match payload {
+                Payload::Gap(gap) if is_sum => self.gaps.take(column, gap.from, gap.to),
+                Payload::Reading(reading) if let Some(cell) = cell_of(self, reading.time_ms) => {
+                    if is_sum {
+                        let mut gaps = self.gaps.beside(column, reading.number);
+                        self.is_short[cell] |=
+                            gaps.any(|follows| series.shares_step(column, &reading, follows));
                     }
-                } else if place == 0 && Some(reading.time_ms) > self.latest[column] {
-                    self.latest[column] = Some(reading.time_ms);
-                } else if place == 0 && matches!(series.asked.stat, Stat::Mean | Stat::Sum) {
-                    self.is_doubtful[cell] = true;
+                    self.take_values(&series.asked, &reading, column, cell);
                 }
-                *figure = match series.asked.stat {
-                    _ if *count == 0 => value,
-                    Stat::Least => figure.min(value),
-                    Stat::Most => figure.max(value),
-                    Stat::Mean | Stat::Sum => *figure + value,
-                };
-                *count = count.saturating_add(1);
+                _ => {}
             }
         }
+    }
+
+    fn take_values(&mut self, asked: &Asked, reading: &Reading, column: usize, cell: usize) {
+        let is_in_order = Some(reading.time_ms) > self.latest[column];
+        for (occasion, value) in
+            Occasion::all(reading, &asked.corrections).filter(|(it, _)| it.kind == asked.kind)
+        {
+            if let Some(Recount { share, shares, seen }) = &mut self.recount {
+                let own = || BuildHasherDefault::<DefaultHasher>::new().hash_one(occasion) % *shares;
+                if self.is_doubtful[cell] && own() == *share {
+                    seen.insert(occasion, reading.number, value, ());
+                }
+                continue;
+            }
+            match is_in_order {
+                true => self.latest[column] = Some(reading.time_ms),
+                false => self.is_doubtful[cell] = true,
+            }
+            self.count(cell, value.to_f64());
+        }
+    }
+
+    fn cell(&self, column: usize, time_ms: u64) -> Option<usize> {
+        let row = self.series.row(time_ms).filter(|row| self.rows.contains(row))?;
+        Some((row - self.rows.start) as usize * self.series.width() + column)
+    }
+
+    fn count(&mut self, cell: usize, value: f64) {
+        let (figure, count) = (&mut self.figures[cell], &mut self.counts[cell]);
+        *figure = match self.series.asked.stat {
+            _ if *count == 0 => value,
+            Stat::Least => figure.min(value),
+            Stat::Most => figure.max(value),
+            Stat::Mean | Stat::Sum => *figure + value,
+        };
+        *count = count.saturating_add(1);
     }
 
     /// Writes one of its rows. The series' first has the start of the text too, and its last the end.
@@ -287,7 +389,8 @@ impl Grid {
     fn figure(&self, cell: usize) -> Option<f64> {
         let (figure, count) = (self.figures[cell], self.counts[cell]);
         match self.series.asked.stat {
-            _ if count == 0 => None,
+            _ if count == 0 || self.is_short[cell] => None,
+            Stat::Sum if self.gaps.riddled.contains(&(cell % self.series.width())) => None,
             Stat::Mean if count > 1 => Some(tidy(figure / f64::from(count))),
             Stat::Sum if count > 1 => Some(tidy(figure)),
             _ => Some(figure),
@@ -304,12 +407,17 @@ impl tidewatch_client::Digest for Grid {
         match &mut self.recount {
             Some(recount) => {
                 assert_eq!(recount.shares, 1, "a digest is counted again in one pass");
-                recount.seen.clear();
+                recount.seen = Figures::default();
                 self.empty_doubtful();
             }
             None => *self = Self::new(self.series.clone(), self.rows()),
         }
     }
+}
+
+/// Whether a span's start or end is a date with no time. From one until the same is that day.
+pub fn is_bare_date(text: &str) -> bool {
+    text.len() == "2027-01-07".len() && text.split('-').map(str::len).eq([4, 2, 2])
 }
 
 /// To 12 significant digits, which is more than a gauge signs, so that 0.1 and 0.2 make 0.3.

@@ -1,7 +1,7 @@
 // One gauge's hydrograph, with its warning level and its crest. The line breaks where readings are missing.
 
 import { colour, dot, easel, grid, label, line, pointAt, scale, ticks } from "./canvas.js";
-import { download, downloadReceipt } from "./fetch.js";
+import { download, downloadReceipt, get } from "./fetch.js";
 import { endOf, startOf } from "./span.js";
 import { $, arrange, dayOf, distrust, duration, freeboard, hourOf, joined, metres, momentOf, reporting, write } from "./words.js";
 
@@ -11,6 +11,10 @@ const [LEVEL, RAIN] = [1, 2];
 const KINDS = [["level", "m"], ["rain", "mm"], ["flow", "m³/s"], ["battery", "V"], ["temperature", "°C"], ["velocity", "m/s"]];
 /** The least range that the chart shows, so that a ripple does not look like a flood. */
 const RANGE_MIN = 0.5;
+/** The radius of the crest's dot. */
+const DOT = 4;
+/** A total is asked for again only after this long, or after twenty times as long as it took. */
+const TOTAL_PAUSE_MS = 5000;
 const TREND_MS = 900_000;
 const TICK_MINUTES = [1, 2, 5, 10, 15, 30, 60, 120, 180, 360, 720, 1440, 2880, 10_080, 20_160, 80_640, 161_280];
 /** A CSV has a row for each of the gauge's periods, or longer steps if those would be more than this. */
@@ -38,9 +42,10 @@ export function chart(view) {
     const most = Math.max(crest().value, warning ?? -Infinity);
     const spare = Math.max((most - least) * 0.1, (RANGE_MIN - most + least) / 2);
     const [start, bed] = [view.curve.span.untilMs ? startOf(view.curve.span) : Math.min(points[0].time, view.now - 60_000), height - BOTTOM];
-    const y = scale(least - spare, most + spare, bed, TOP);
+    const lowest = Number(kinds.value) === RAIN ? 0 : least - spare;
+    const y = scale(lowest, most + spare, bed, TOP);
     x = scale(start, Math.max(end(), points.at(-1).time), LEFT, width - RIGHT);
-    grid(pen, ticks(least - spare, most + spare, height / 35), y, LEFT, width - RIGHT, unit);
+    grid(pen, ticks(lowest, most + spare, height / 35), y, LEFT, width - RIGHT, unit);
     markTimes(pen, start, width, height);
     drawWater(pen, y, bed, colour.water);
     if (warning !== null) {
@@ -53,7 +58,7 @@ export function chart(view) {
       pen.setLineDash([]);
       label(pen, `warning level ${metres(warning)}`, LEFT + 6, y(warning) - 8, "left", colour.text);
     }
-    dot(pen, x(crest().time), y(crest().value), 4, colour.text);
+    dot(pen, x(crest().time), y(crest().value), DOT, colour.text);
     if (picked.curve !== view.curve) return;
     const { time, value } = points[place()];
     line(pen, [[x(time), TOP], [x(time), bed]], colour.crest);
@@ -98,12 +103,37 @@ export function chart(view) {
     return `${change ? `${change > 0 ? "Up" : "Down"} ${Math.abs(change)} ${unit}` : "No change"} in ${duration(last.time - before.time)}`;
   }
 
+  /** The points of a long span are only some of its rows, so the sum is the node's, as in a series. */
+  function total() {
+    const { curve, now } = view;
+    if (Number(kinds.value) !== RAIN || !curve.isWhole) return "";
+    const known = (curve.total ??= { dueMs: 0, words: "" });
+    const asOf = `${curve.corrections},${points.length},${points.reduce((last, it) => Math.max(last, it.index), 0)}`;
+    if (known.asOf !== asOf && performance.now() >= known.dueMs) {
+      const [began, until] = [performance.now(), curve.span.untilMs ?? Math.max(now, points.at(-1).time)];
+      const asked = table(RAIN, until - 1000 * curve.span.seconds, until, 1000 * curve.span.seconds);
+      Object.assign(known, { asOf, dueMs: Infinity });
+      get(`${asked}&format=json`).then(
+        ([row]) => {
+          const mm = Object.entries(row).find(([name]) => name !== "time")[1];
+          known.words = mm === null ? "No total, since rows are missing" : `${mm} mm in all by ${momentOf(until)}`;
+        },
+        () => Object.assign(known, { asOf: null, words: "The node has given no total" }),
+      ).then(() => {
+        known.dueMs = performance.now() + Math.max(TOTAL_PAUSE_MS, 20 * (performance.now() - began));
+        show();
+      });
+    }
+    return known.words;
+  }
+
   function summarise() {
-    const { isWhole, isCut, hasFailed } = view.curve;
+    const { isWhole, isCut, hasFailed, corrections } = view.curve;
     const state = hasFailed ? "The node has not given the whole chart" : !isWhole && "Reading the log…";
     const cut = isCut && "Older readings are in the archives: ask `tidewatch history`";
-    if (!points.length) return state || cut || "No readings in this span";
-    return joined([state, isWhole && trend(), `Highest ${crest().value} ${unit} at ${momentOf(crest().time)}, by the gauge's clock`, cut]);
+    const corrected = corrections === null ? "Raw, since the node cannot read the officers' corrections" : corrections > 0 && "As corrected by officers. The rules see raw values";
+    if (!points.length) return state || cut || joined(["No readings in this span", corrected]);
+    return joined([state, isWhole && trend(), `Highest ${crest().value} ${unit} at ${momentOf(crest().time)}, by the gauge's clock`, total(), corrected, cut]);
   }
 
   function show() {
@@ -133,7 +163,13 @@ export function chart(view) {
     repaint();
   }
 
-  const pointNear = (at) => x && points.reduce((a, b) => (Math.abs(x(b.time) - at) < Math.abs(x(a.time) - at) ? b : a), points[0]);
+  /** In a long span many points lie under the crest's dot, and that is the one meant. */
+  function pointNear(at) {
+    if (!x || !points.length) return null;
+    const off = ({ time }) => Math.abs(x(time) - at);
+    const nearest = points.reduce((a, b) => (off(b) < off(a) ? b : a));
+    return off(crest()) <= DOT ? crest() : nearest;
+  }
   function pick(point) {
     if (!point) return;
     [picked, view.hasChosen] = [{ ...point, curve: view.curve }, true];
@@ -144,19 +180,27 @@ export function chart(view) {
   slider.addEventListener("input", () => pick(points[slider.value]));
   $("#receipt").addEventListener("click", () => downloadReceipt(points[place()].index, "#saving"));
 
-  /** Raw, as the chart is. It is there without a chart too, since it reaches into the archives. */
+  /** The address of the chosen gauge's series, which is corrected if the chart is. */
+  function table(code, sinceMs, untilMs, stepMs) {
+    const [since, until] = [sinceMs, untilMs].map((ms) => new Date(ms).toISOString());
+    // Without its sign, an id may be another gauge's name.
+    const [gauges, [kind], raw] = [`+${view.chosen.id}`, kindOf(code), view.curve.corrections === null];
+    return `v1/series?${new URLSearchParams({ gauges, kind, stat: code === RAIN ? "sum" : "most", step: `${stepMs / 1000}s`, since, until, raw })}`;
+  }
+
+  /** It is there without a chart too, since it reaches into the archives. */
   function downloadTable() {
     const { chosen, curve: { span }, now } = view;
     const code = Number(kinds.value) || wanted;
     const [[kind], period] = [kindOf(code), periodS || chosen.periodS || 1];
     const stepMs = 1000 * period * Math.ceil(span.seconds / period / ROWS_MAX);
-    const start = span.untilMs ? startOf(span) : Math.floor(startOf(span, now) / stepMs) * stepMs;
+    // Rows begin at round times, unless that would leave out the first of the chart.
+    const round = Math.ceil(startOf(span, now) / stepMs) * stepMs;
+    const isRound = !span.untilMs && round < now && points[0]?.time >= round + (code === RAIN ? 1 : 0);
+    const start = isRound ? round : startOf(span, now);
     // The chart has the reading at its span's end. A series leaves that out, unless it is of rain.
-    const [since, until] = [start, end() + (span.untilMs && code !== RAIN ? 1 : 0)].map((ms) => new Date(ms).toISOString());
-    // Without its sign, an id may be another gauge's name.
-    const gauges = `+${chosen.id}`;
-    const asked = { gauges, kind, stat: code === RAIN ? "sum" : "most", step: `${stepMs / 1000}s`, since, until, raw: true };
-    download(`v1/series?${new URLSearchParams(asked)}`, `${chosen.name}-${kind}-${since.slice(0, 10)}.csv`, "#saving");
+    const until = end() + (span.untilMs && code !== RAIN ? 1 : 0);
+    download(table(code, start, until, stepMs), `${chosen.name}-${kind}-${new Date(start).toISOString().slice(0, 10)}.csv`, "#saving");
   }
   $("#table").addEventListener("click", () => view.chosen && downloadTable());
   kinds.addEventListener("change", () => {

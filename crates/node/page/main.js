@@ -100,14 +100,21 @@ async function askCurve() {
   if (!curve || curve.isAsking || document.hidden) return;
   curve.isAsking = true;
   do {
-    const from = curve.next === null ? "" : `&from=${curve.next}`;
+    const latest = curve.points.reduce((latest, [, time]) => Math.max(latest, Math.min(time, Number.MAX_SAFE_INTEGER)), 0);
+    const from = curve.next === null ? "" : `&from=${curve.next}&latest_ms=${latest}`;
     const part = await get(`page/hydrograph.json?sensor=${curve.id}&${spanQuery(curve.span, "span_s")}${from}`).catch(() => null);
     curve.hasFailed = !part;
     if (!part) break;
-    const points = curve.points.concat(part.points).filter(([, time]) => time >= startOf(curve.span, view.now));
+    if (curve.next !== null && part.corrections !== curve.corrections) {
+      Object.assign(curve, { points: [], next: null, isWhole: false });
+      continue;
+    }
+    const replaced = new Set(part.replaced?.map(String));
+    const standing = replaced.size ? curve.points.filter(([code, time]) => !replaced.has(`${code},${time}`)) : curve.points;
+    const points = standing.concat(part.points).filter(([, time]) => time >= startOf(curve.span, view.now));
     Object.assign(curve.periodsS, part.periods_s);
     curve.isCut ||= part.is_cut;
-    Object.assign(curve, { points, next: part.next, isWhole: part.is_whole });
+    Object.assign(curve, { points, next: part.next, isWhole: part.is_whole, corrections: part.corrections });
     if (!curve.isWhole) queueMicrotask(show);
   } while (!curve.isWhole && curve === view.curve);
   curve.isAsking = false;

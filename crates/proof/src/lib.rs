@@ -51,7 +51,9 @@ pub use epoch::{
     Staged, Staging, Successor, Terms, TextId, Transition,
 };
 pub use error::{Error, Result};
-pub use history::{Crest, Dated, Evidence, History, Point, Run, RunBuilder, SpanClock, Stretch, TimeSpan};
+pub use history::{
+    Crest, Dated, Evidence, Figures, History, Occasion, Point, Run, RunBuilder, SpanClock, Stretch, TimeSpan,
+};
 pub use ids::{Hash, NodeId, Round, SensorId};
 pub use keys::{NodePublic, NodeSecret, NodeSignature, SensorPublic, SensorSecret};
 pub use log_time::LogTime;

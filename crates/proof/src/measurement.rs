@@ -162,6 +162,19 @@ impl Measurement {
         self.kind.valid_range().contains(&self.to_f64()) && !self.is_failure_code()
     }
 
+    /// Whether it counts in the record. A gauge signs a value that is not plausible only if that is declared true, as for a
+    /// lake far below the sea or a hot spring. But other senders may sign anything, so what cannot be true is still left out.
+    pub fn is_possible(&self) -> bool {
+        let value = self.to_f64();
+        let range = match self.kind {
+            Kind::LEVEL => -900.0..=6000.0,
+            Kind::BATTERY => 0.0..=900.0,
+            Kind::TEMPERATURE if value != 85.0 => -90.0..=150.0,
+            other => other.valid_range(),
+        };
+        range.contains(&value) && !self.is_failure_code()
+    }
+
     /// Whether it is one of those codes. Of a kind without a name, only the negative ones count.
     pub fn is_failure_code(&self) -> bool {
         let value = self.to_f64();

@@ -6,7 +6,7 @@ mod gaps;
 mod plan;
 mod statements;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -24,6 +24,8 @@ use crate::{ReadError, Reader, Verifier};
 const TRUSTED_NUMBERS_MAX: u64 = 100_000;
 /// The time proofs that are spread over one sensor's entries, at about 6 kB each.
 const TIME_PROOFS_MAX: usize = 128;
+/// So many sensors have such proofs of their own.
+const OWN_TIMES_MAX: usize = 16;
 const SENSORS_AT_ONCE: usize = 4;
 const PROOFS_AT_ONCE: usize = 8;
 
@@ -85,12 +87,26 @@ impl Reader {
     }
 
     /// Adds proofs of when the entries of the span were in the log: for each of a few, or for a sample and the crests.
-    pub async fn add_times(&self, history: &mut History, span: &TimeSpan) -> Result<(), ReadError> {
-        let own = Vec::from_iter(history.entries_in(span));
-        let sample = own.iter().rev().step_by(own.len().div_ceil(TIME_PROOFS_MAX).max(1)).map(|it| it.index);
-        let indices =
-            BTreeSet::from_iter(sample.chain(span.crests(history.entries()).iter().map(|it| it.index)));
-        self.add_times_at(history, indices).await
+    ///
+    /// A proof holds for all entries before its own. So many sensors share those of the first, one for each log time.
+    pub async fn add_times(&self, Evidence { span, histories, .. }: &mut Evidence) -> Result<(), ReadError> {
+        if histories.len() > OWN_TIMES_MAX {
+            let mut lasts = BTreeMap::new();
+            for dated in histories.iter().flat_map(|it| it.entries_in(span)) {
+                lasts
+                    .entry(dated.time)
+                    .and_modify(|last| *last = dated.index.max(*last))
+                    .or_insert(dated.index);
+            }
+            let sample = sample(lasts.into_values().collect(), OWN_TIMES_MAX * TIME_PROOFS_MAX);
+            return self.add_times_at(&mut histories[0], sample).await;
+        }
+        for history in histories {
+            let mut indices = sample(history.entries_in(span).map(|it| it.index).collect(), TIME_PROOFS_MAX);
+            indices.extend(span.crests(history.entries()).iter().map(|it| it.index));
+            self.add_times_at(history, indices).await?;
+        }
+        Ok(())
     }
 
     /// Adds such proofs for these indices of the log, as far as log time has moved on from them.
@@ -216,4 +232,9 @@ impl Reader {
             (self.survey(needs, ask).await?.into_iter().flatten(), |it: &StateProof| it.mark.index);
         Ok(if is_after { found.min_by_key(index) } else { found.max_by_key(index) })
     }
+}
+
+/// At most so many, evenly spread, and the last among them.
+fn sample(indices: Vec<u64>, most: usize) -> BTreeSet<u64> {
+    indices.iter().rev().step_by(indices.len().div_ceil(most).max(1)).copied().collect()
 }

@@ -222,7 +222,11 @@ fn a_chart_keeps_a_crest_of_one_reading_and_goes_on_where_it_ended() {
     let (rig, now) = (Rig::with_marks(), now_s());
     report(&rig, 1, 1, now - 100_000, "level=9");
     let rows = ["level=1.5", "level=4.5", "level=0.5", "level=1.5"];
-    let rows = Vec::from_iter((2..).zip(rows).map(|(number, value)| reading(1, number, now, value)));
+    // They have arrived in one millisecond, so none corrects another.
+    let time_ms = 1_000 * now + 1;
+    let rows = Vec::from_iter(
+        (2..).zip(rows).map(|(number, value)| Reading { time_ms, ..reading(1, number, now, value) }),
+    );
     let network = rig.valley.roster.params().network;
     seal(&rig, now, vec![rig.valley.sensors[1].sign(&network, &Pack::of_first(&rows).unwrap()).unwrap()]);
     let (mut from, path) = (String::new(), "/page/hydrograph.json?sensor=1&span_s=86400");
@@ -236,7 +240,7 @@ fn a_chart_keeps_a_crest_of_one_reading_and_goes_on_where_it_ended() {
         });
         points
     };
-    assert_eq!(news(), [0.5, 1.5, 4.5].map(|value| json!([1, 1_000 * now, value, index_of(&rig, 1, 2)])));
+    assert_eq!(news(), [0.5, 1.5, 4.5].map(|value| json!([1, time_ms, value, index_of(&rig, 1, 2)])));
     report(&rig, 1, 6, now + 1, "level=-7999");
     report(&rig, 1, 7, now + 2, "level=2.5");
     assert_eq!(news(), [json!([1, 1_000 * (now + 2), 2.5, index_of(&rig, 1, 7)])]);
@@ -339,17 +343,22 @@ fn a_chart_has_the_readings_at_both_ends_of_its_span() {
 }
 
 #[test]
-#[should_panic(expected = "the false level is drawn")]
-fn known_issue_a_chart_has_a_corrected_row_in_place_of_the_first() {
+fn a_chart_has_a_corrected_row_in_place_of_the_first() {
     let (rig, then) = (Rig::with_marks(), now_s() - 600);
     report(&rig, 1, 1, then, "level=3.1");
     report(&rig, 1, 2, then, "level=1.31");
     assert_eq!(charted(&rig, 120, then + 60), [(then, 1.31)], "the false level is drawn");
+
+    let path = format!("/page/hydrograph.json?sensor=1&span_s=3600&latest_ms={}", 1_000 * then);
+    let (_, before) = decode::<Value>(rig.get(&path));
+    report(&rig, 1, 3, then, "level=1.3");
+    report(&rig, 1, 4, then + 1, "level=1.4");
+    let (_, part) = decode::<Value>(rig.get(&format!("{path}&from={}", before["next"])));
+    assert_eq!(part["replaced"], serde_json::json!([[1, 1_000 * then]]));
 }
 
 #[test]
-#[should_panic(expected = "the chart is empty")]
-fn known_issue_a_chart_of_the_past_has_the_readings_of_a_clock_that_was_minutes_ahead() {
+fn a_chart_of_the_past_has_the_readings_of_a_clock_that_was_minutes_ahead() {
     let (rig, now) = (Rig::with_marks(), now_s());
     let ahead = rig.sign(1, &Payload::Reading(reading(1, 1, now - 3_000, "level=2")));
     seal(&rig, now - 3_600, vec![ahead]);

@@ -98,6 +98,17 @@ impl Evidence {
         Some(all)
     }
 
+    /// The time before which a history's entry at this index was sealed, or [`LogTime::NONE`]. All share the first one's proofs.
+    pub fn sealed_before(&self, history: &History, index: u64) -> LogTime {
+        let bounds = self
+            .histories
+            .iter()
+            .take(1)
+            .chain([history])
+            .map(|it| TimeProof::first_to_bound(&it.times, index));
+        bounds.filter(|it| *it != LogTime::NONE).min().unwrap_or_default()
+    }
+
     /// All the receipts that it rests on.
     pub fn receipts(&self) -> impl Iterator<Item = &Receipt> {
         self.histories.iter().flat_map(History::receipts).chain([&self.as_of])
@@ -118,11 +129,6 @@ impl History {
     /// Whether it reaches back before the log's first mark, where a sensor that signed one number twice could have a reading hidden.
     pub fn rests_on_numbers(&self) -> bool {
         self.stretches.iter().any(|stretch| stretch.unmarked > 0)
-    }
-
-    /// The time before which the entry at this index was sealed, or [`LogTime::NONE`].
-    pub fn sealed_before(&self, index: u64) -> LogTime {
-        TimeProof::first_to_bound(&self.times, index)
     }
 
     /// Checks that the stretches are in order, and take in the span in every era up to a mark.

@@ -1,6 +1,7 @@
 //! One sensor's part of the log, and the proof that none of it is left out.
 
 mod evidence;
+mod figures;
 mod run;
 mod span;
 
@@ -8,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use self::evidence::{Evidence, History, Stretch};
+pub use self::figures::{Figures, Occasion};
 pub use self::run::{Run, RunBuilder};
 pub use self::span::{Crest, SpanClock, TimeSpan};
 use crate::{Entry, LogTime, Mark, Round};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::Dated;
+use super::{Dated, Figures, Occasion};
 use crate::{Corrections, Kind, LogTime, Measurement, Payload, TimeProof};
 
 /// By the log's clock, the search begins so long before the span.
@@ -94,8 +94,8 @@ impl TimeSpan {
         dated.entry.payloads().filter(|payload| self.holds(dated.time, payload))
     }
 
-    /// The crest of each kind among these entries' readings in the span. Values that no working instrument gives, and
-    /// batteries, have none.
+    /// The crest of each kind among these entries' readings in the span. Only [`Figures`] count, and batteries have
+    /// none.
     pub fn crests<'a>(&self, entries: impl IntoIterator<Item = &'a Dated>) -> Vec<Crest> {
         self.corrected_crests(entries, &Corrections::default())
     }
@@ -106,20 +106,29 @@ impl TimeSpan {
         entries: impl IntoIterator<Item = &'a Dated>,
         corrections: &Corrections,
     ) -> Vec<Crest> {
-        let mut crests = BTreeMap::<Kind, (f64, Crest)>::new();
+        let (mut figures, mut crests) = (Figures::default(), BTreeMap::<Kind, (f64, Crest)>::new());
+        let mut weigh = |Occasion { kind, time_ms, .. }, measurement: Measurement, (number, index)| {
+            let value = measurement.to_f64();
+            let beats = |(best, crest): &(f64, Crest)| (value, crest.time_ms) > (*best, time_ms);
+            if kind != Kind::BATTERY && crests.get(&kind).is_none_or(beats) {
+                crests.insert(kind, (value, Crest { measurement, time_ms, number, index }));
+            }
+        };
         for (index, payload) in
             entries.into_iter().flat_map(|it| self.payloads(it).map(|row| (it.index, row)))
         {
             let Payload::Reading(reading) = payload else { continue };
-            let reading = corrections.apply_to(reading);
-            for measurement in reading.values().iter().copied().filter(|it| it.kind != Kind::BATTERY) {
-                let (value, time_ms, number) = (measurement.to_f64(), reading.time_ms, reading.number);
-                let beats = |(best, crest): &(f64, Crest)| (value, crest.time_ms) > (*best, time_ms);
-                if crests.get(&measurement.kind).is_none_or(beats) && measurement.is_plausible() {
-                    crests.insert(measurement.kind, (value, Crest { measurement, time_ms, number, index }));
+            for (occasion, value) in Occasion::all(&reading, corrections) {
+                match self.clock {
+                    SpanClock::Gauge => {
+                        figures.insert(occasion, reading.number, value, (reading.number, index))
+                    }
+                    // The gauge's clock is not believed, so its dates do not make one reading another's correction.
+                    SpanClock::Log => weigh(occasion, value, (reading.number, index)),
                 }
             }
         }
+        figures.standing().for_each(|(occasion, value, place)| weigh(occasion, value, place));
         crests.into_values().map(|(_, crest)| crest).collect()
     }
 

@@ -214,5 +214,22 @@ def test_a_chart_keeps_its_kind_and_its_table_has_the_spans_last_reading(valley:
     assert values() == [1.5, 2.5]
     page.select_option("#kind", label="rain")
     assert values() == [3, 4]
+    expect(page.locator("#crest")).to_contain_text("7 mm in all")
     page.get_by_role("button", name="Hour").click()
     expect(page.locator("#crest")).to_have_text(re.compile("^Highest 3 mm"))
+
+
+def test_a_live_chart_follows_a_loggers_correction_and_its_table_begins_in_its_span(
+    valley: Valley, page: Page
+) -> None:
+    date = f"{datetime.fromtimestamp(int(time.time()) - 600, UTC):%FT%TZ}"
+    valley.report(3, 2.9, "--import", date)
+    valley.report(3, 1.0)
+    page.goto(f"{valley.url}?gauge=3&span=3600")
+    expect(page.locator("#crest")).to_contain_text("Highest 2.9 m")
+    valley.report(3, 1.31, "--import", date)
+    expect(page.locator("#crest")).to_contain_text("Highest 1.31 m")
+    asked_at = time.time()
+    _, *rows = table(saved(page, page.locator("#table")))
+    assert max(float(value) for _, value in rows if value) == 1.31
+    assert datetime.fromisoformat(rows[0][0]).timestamp() > asked_at - 3600 - 5

@@ -296,10 +296,37 @@ fn known_issue_evidence_proves_that_it_lacks_no_reading_that_was_dated_far_ahead
 }
 
 #[test]
-#[should_panic(expected = "the day's reading is left out")]
-fn known_issue_a_history_from_a_bare_date_until_the_same_covers_that_day() {
+fn many_gauges_share_their_proofs_of_time_and_each_reading_keeps_its_bounds() {
+    let mut site = Site::with_sensors(4, 21);
+    site.start_all();
+    (0..20).for_each(|gauge| _ = site.submit(gauge, "level=1"));
+    let gauges = Vec::from_iter((0..20).map(|it| it.to_string())).join(" ");
+    let is_bounded = |gauge: &Value| gauge["readings"][0]["logged_before"].is_string();
+    let evidence = eventually(
+        || "log time has not moved on".into(),
+        || {
+            site.submit(20, "level=1");
+            let evidence = site.run(&format!("evidence {gauges}"), "");
+            let report: Value = site.run("verify --json", &evidence).parse().unwrap();
+            report["gauges"].as_array().unwrap().iter().all(is_bounded).then_some(evidence)
+        },
+    );
+    let Evidence { histories, .. } = serde_json::from_str(&evidence).unwrap();
+    let times =
+        std::collections::BTreeSet::from_iter(histories.iter().flat_map(|it| it.entries()).map(|it| it.time));
+    assert_eq!(histories.iter().map(|it| it.times.len()).sum::<usize>(), times.len());
+}
+
+#[test]
+fn a_history_from_a_bare_date_until_the_same_covers_that_day() {
     let (guided, _, ()) = Guided::with_history(|log| log.log(&[(SensorId(1), 1_699_963_200_000, 4_200)]));
     let history = |until| guided.site.run(&format!("history 1 --since 2023-11-14 --until {until}"), "");
     assert!(history("2023-11-16").contains("readings 1"));
     assert!(history("2023-11-14").contains("readings 1"), "the day's reading is left out");
+    let proved = guided.site.run("history 1 --step 1d --since 2023-11-14 --until 2023-11-14", "");
+    let served = guided.site.curl(&format!(
+        "'http://{}/v1/series?gauges=1&step=1d&since=2023-11-14&until=2023-11-14'",
+        guided.site.address(0)
+    ));
+    assert!(proved.ends_with(",4.2\n") && served.ends_with(",4.2\n200"), "{proved}{served}");
 }

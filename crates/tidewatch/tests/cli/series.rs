@@ -159,7 +159,7 @@ fn a_value_that_is_logged_again_counts_once() {
     let rows = [(0, 1), (120, 4), (60, 2), (3_600, 8), (0, 1), (60, 2), (120, 5), (3_600, 8), (7_200, 9)];
     log_levels(&site, rows.map(|(second, level)| (1_699_999_200 + second, level)));
     let (since, until) = ("2023-11-14T22:00Z", "2023-11-15T01:00Z");
-    for (stat, wanted) in [("sum", ["12.0", "8.0", "9.0"]), ("mean", ["3.0", "8.0", "9.0"])] {
+    for (stat, wanted) in [("sum", ["8.0", "8.0", "9.0"]), ("mean", ["2.66666666667", "8.0", "9.0"])] {
         let proved =
             site.run(&format!("history 0 --step 1h --stat {stat} --since {since} --until {until}"), "");
         assert!(proved.lines().skip(1).map(|row| row.split_once(',').unwrap().1).eq(wanted), "{proved}");

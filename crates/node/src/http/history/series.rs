@@ -19,7 +19,7 @@ use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
 use serde::Deserialize;
 use tidewatch_client::api::Problem;
-use tidewatch_follower::series::{Asked, Grid, Layout, Series};
+use tidewatch_follower::series::{Asked, Grid, Layout, Series, is_bare_date};
 use tidewatch_proof::{Entry, Roster, SensorId, Stretch, redact};
 use tidewatch_rules::duration;
 use tokio::time::{Instant, timeout};
@@ -31,14 +31,15 @@ use crate::service::Api;
 use crate::service::ahead::WAIT;
 use crate::service::recency::Recency;
 
-/// A window takes 13 bytes for each.
+/// A window takes 14 bytes for each.
 const WINDOW_CELLS: u64 = 1 << 20;
-/// A pass that looks for repeats remembers about so many values, in up to 10 MB.
+/// A pass that looks for repeats remembers about so many values, in up to 16 MB.
 const RECOUNT_VALUES: u64 = 200_000;
 /// The log is noted in about so many parts.
 const PARTS: u64 = 2_048;
 /// A longer search is given up, since by default a node closes a connection that has been silent for 40 s.
 const SEARCH_MAX: Duration = Duration::from_secs(30);
+const DAY_MS: u64 = 86_400_000;
 const CHUNK_BYTES: usize = 1 << 17;
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -136,7 +137,7 @@ pub(in crate::http) async fn series(
     let mut table = Table { api, series, parts, part_entries, row: 0 };
     // Whatever can be refused is, before the answer begins.
     let slow = "the search has taken 30 s: give a later `since`, ask an idle node, or use `tidewatch history --step`";
-    let first = timeout(SEARCH_MAX, table.window()).await.map_err(|_| Failure::unavailable(slow))??;
+    let first = timeout(SEARCH_MAX, table.window(None)).await.map_err(|_| Failure::unavailable(slow))??;
     let chunks = stream::try_unfold((table, first), |(table, grid)| table.chunk(grid));
     let mut response = streamed(media, chunks.map_err(|_| io::ErrorKind::ConnectionAborted.into()));
     if !is_whole {
@@ -152,8 +153,9 @@ impl SeriesQuery {
             |name: &str, why: String| Failure::lasting(StatusCode::BAD_REQUEST, format!("`{name}`: {why}"));
         let since = self.since.as_deref().unwrap_or("24h");
         let (start, is_rough) = moment(since, now_ms).map_err(|why| bad("since", why))?;
-        let (end, _) =
-            moment(self.until.as_deref().unwrap_or("now"), now_ms).map_err(|why| bad("until", why))?;
+        let until = self.until.as_deref().unwrap_or("now");
+        let (end, _) = moment(until, now_ms).map_err(|why| bad("until", why))?;
+        let end = if is_bare_date(until) && until == since { end + DAY_MS } else { end };
         Ok(Asked {
             sensors: Vec::new(),
             kind: self
@@ -188,8 +190,7 @@ impl Table {
             return Ok(None);
         }
         if self.row == grid.rows().end {
-            drop(grid);
-            grid = self.window().await?;
+            grid = self.window(Some(grid)).await?;
         }
         let mut row = self.row;
         let write = move |_: &Api| {
@@ -206,10 +207,13 @@ impl Table {
     }
 
     /// The window that begins with the next row.
-    async fn window(&mut self) -> Result<Grid, Failure> {
+    async fn window(&mut self, before: Option<Grid>) -> Result<Grid, Failure> {
         let left = self.series.rows() - self.row;
         let end = self.row + left.div_ceil((left * self.series.width() as u64).div_ceil(WINDOW_CELLS));
-        let mut grid = Grid::new(self.series.clone(), self.row..end);
+        let mut grid = match before {
+            Some(before) => before.followed_by(self.row..end),
+            None => Grid::new(self.series.clone(), self.row..end),
+        };
         let mut unread: Vec<_> = self.parts.extract_if(.., |it| it.rows.start < end).collect();
         unread.reverse();
         grid = self.pass(grid, unread.clone(), true).await?;

@@ -38,9 +38,7 @@ impl Args {
         block_on(async {
             let (question, rules) = self.question.with_gauges_of_rules().await?;
             let (reader, Answered { mut evidence, is_current, is_whole }) = question.ask(Keep::Proof).await?;
-            for history in &mut evidence.histories {
-                reader.add_times(history, &evidence.span).await.context("cannot prove when it was logged")?;
-            }
+            reader.add_times(&mut evidence).await.context("cannot prove when it was logged")?;
             prove_silences(&reader, &mut evidence, &rules).await?;
             if !self.no_statements && reader.roster().officers().next().is_some() {
                 let statements = reader.statements_as_of(evidence.as_of.clone()).await;

@@ -4,13 +4,15 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use jiff::civil::{DateTime, Time};
+use jiff::civil::{Date, DateTime, Time};
 use jiff::{Timestamp, Zoned};
+use tidewatch_follower::series::is_bare_date;
 
 #[derive(Debug, Clone)]
 pub(in crate::commands) enum Moment {
     Exact(Timestamp),
     Local(DateTime),
+    Day(Date),
     OfDay(Time),
     Ago(Duration),
 }
@@ -19,6 +21,9 @@ impl FromStr for Moment {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if let Some(date) = text.parse().ok().filter(|_| is_bare_date(text)) {
+            return Ok(Self::Day(date));
+        }
         // Digits alone could be an hour, a date or a count of anything.
         let dated = text.contains(['-', ':']).then(|| {
             let local = text.parse().map(Self::Exact).or_else(|_| text.parse().map(Self::Local));
@@ -42,6 +47,7 @@ impl Moment {
             Self::Exact(time) => return Ok(time.to_zoned(now.time_zone().clone())),
             Self::Ago(duration) => return now.checked_sub(duration).context("that is too long ago"),
             Self::Local(local) => local,
+            Self::Day(date) => date.into(),
             Self::OfDay(time) if time <= now.time() => now.date().to_datetime(time),
             Self::OfDay(time) => now.date().yesterday()?.to_datetime(time),
         };
@@ -49,9 +55,13 @@ impl Moment {
         time.with_context(|| format!("the clocks changed at {local}, so add its offset, such as +01:00"))
     }
 
-    /// A time of day is the first after `start`.
+    /// A time of day is the first after `start`. A day that begins with `start` is taken whole.
     pub(in crate::commands) fn first_after(&self, start: &Zoned, now: &Zoned) -> anyhow::Result<Zoned> {
-        let Self::OfDay(time) = *self else { return self.last_by(now) };
+        let time = match *self {
+            Self::OfDay(time) => time,
+            Self::Day(date) if start.datetime() == date.into() => Time::midnight(),
+            _ => return self.last_by(now),
+        };
         let date = if time > start.time() { start.date() } else { start.date().tomorrow()? };
         Self::Local(date.to_datetime(time)).last_by(now)
     }

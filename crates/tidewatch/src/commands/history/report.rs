@@ -7,8 +7,8 @@ use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 use tidewatch_follower::export::{Logged, timestamp};
 use tidewatch_proof::{
-    Correction, Corrections, Crest, Decision, Evidence, History, Measurement, Payload, Roster, SpanClock,
-    Stretch, TimeSpan, epoch_of,
+    Correction, Corrections, Crest, Decision, Evidence, History, Measurement, Occasion, Payload, Roster,
+    SpanClock, Stretch, TimeSpan, epoch_of,
 };
 
 use super::acts::Acts;
@@ -109,6 +109,7 @@ impl Report {
                 let (value, time) = (quantity(&measurement), time(time_ms));
                 lines.push(format!("  crest: {value} at {time} (number {number}, index {index})"));
             }
+            lines.extend(self.uncounted(&rows));
             lines.extend(self.corrections_of(history).map(|(it, decision)| {
                 let (what, by) =
                     (words::correction(&self.roster, it), words::decision(&self.roster, decision));
@@ -155,6 +156,24 @@ impl Report {
         lines.join("\n")
     }
 
+    /// A gauge may have declared a failure code true, so none is kept from a crest in silence.
+    fn uncounted(&self, rows: &[Row]) -> Option<String> {
+        let (mut count, mut highest) = (0, None::<Measurement>);
+        for row in rows {
+            let Payload::Reading(raw) = row.raw.as_ref().unwrap_or(&row.logged).payload() else { continue };
+            let corrected = |it: &&Measurement| self.corrections.apply(raw.sensor, raw.time_ms, **it);
+            let left =
+                raw.values().iter().filter(|it| corrected(it).is_some_and(|own| !Occasion::counts(it, &own)));
+            for value in left {
+                count += 1;
+                highest = highest.filter(|it| it.to_f64() >= value.to_f64()).or(Some(*value));
+            }
+        }
+        highest.map(|it| {
+            format!("  values taken for failures, and in no crest: {count}, up to {}", quantity(&it))
+        })
+    }
+
     /// Any reading that was not searched may have a date in the span.
     fn may_lack_ahead(&self) -> bool {
         let skips = self.gauges().any(|it| Stretch::skip_entries(&it.stretches));
@@ -192,7 +211,7 @@ impl Report {
     fn rows<'a>(&'a self, history: &'a History) -> Vec<Row<'a>> {
         let (span, mut rows, mut date) = (&self.evidence.span, Vec::new(), 0);
         for dated in history.entries_in(span) {
-            let (after, before) = (dated.time, history.sealed_before(dated.index));
+            let (after, before) = (dated.time, self.evidence.sealed_before(history, dated.index));
             // The nodes' clocks were set back in between, so the two cannot be compared.
             let (after_ms, before_ms) =
                 (after.unix_ms(), before.unix_ms().filter(|_| before.era() == after.era()));

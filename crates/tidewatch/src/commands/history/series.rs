@@ -62,7 +62,7 @@ impl Steps {
             async || reader.digest(series.sensors(), span, &grid).await.context("cannot read the history");
         let answered = pass().await?;
         let mut is_whole = answered.is_whole;
-        if grid.lock().unwrap_or_else(PoisonError::into_inner).needs_pass(u64::MAX) {
+        while grid.lock().unwrap_or_else(PoisonError::into_inner).needs_pass(u64::MAX) {
             let again = pass().await?;
             is_whole &= again.is_whole;
             ensure!(

@@ -1,0 +1,40 @@
+# Which values count in a span?
+
+## The problem
+
+Crests, series, the chart and Python each chose values by code of their own, and [disagreed](../bugs/bug-readers-disagreed-on-a-span.md). A series judged a value before an officer's offset and a crest after it, and the chart knew no offsets.
+`Figures` in `proof` is now the one place, and Python has its own copy, as it has of every format. Except where a trial is named, the options were weighed on paper.
+
+## A correction, or another row?
+
+A gauge signs a logger's correction as a further reading with the same date, and nothing marks it.
+
+| Option | Why, or why not |
+|---|---|
+| The last value of a date counts | **This was built first, and was wrong.** A trial piped 1.2, 3.5 and 1.0 into a gauge, which dated all three in one millisecond. The crest would have been 1.0 |
+| Unless their numbers are consecutive | The newest row is the one that is most often corrected |
+| Mark corrections in the reading | It is exact, but does nothing for the history that is logged already |
+| **The last counts, if the date is a whole second** | Loggers write whole seconds, and a date of arrival is one in a thousand times |
+
+By the log's clock nothing is replaced, since whoever asks so does not believe the gauge's dates.
+
+## A sum that lacks a row
+
+| Option | Why, or why not |
+|---|---|
+| A column of flags | It breaks every program that reads the table, and one that ignores it is still misled |
+| Count rows against the period | A row that is a moment early falls in the step before, so honest loggers would lose sums |
+| Empty every step between a gap's neighbours | A neighbour can be an import from years before |
+| **Empty only the neighbours' own steps, unless the period puts the lost row outside** | The steps between them have no rows anyway |
+
+Gaps are noted in the first pass, and cost a second only if they can border on a reading of the table.
+
+## Values that were declared true
+
+The log does not say what a gauge has declared, and firmware or `submit` can sign anything. Counting all would make crests of their failure codes. A word in the reading, like an import's, would be exact for new readings, but touches the spool, packs and every export.
+So the record's ranges are widened to what exists on Earth, and rules keep theirs. A flow of just 999 is still left out, and `history` says so.
+
+## The chart
+
+It is read in parts, and keeps only each moment's ends and extremes, so a correction may not be among its points. Each part therefore names the dates that it replaces. It begins again when officers correct its span.
+A total of rain is asked of the series, since adding up parts would count a corrected row twice.
