@@ -107,7 +107,8 @@ export function chart(view) {
   function total() {
     const { curve, now } = view;
     if (Number(kinds.value) !== RAIN || !curve.isWhole) return "";
-    const known = (curve.total ??= { dueMs: 0, words: "" });
+    curve.total ??= { dueMs: 0, words: "" };
+    const known = curve.total;
     const asOf = `${curve.corrections},${points.length},${points.reduce((last, it) => Math.max(last, it.index), 0)}`;
     if (known.asOf !== asOf && performance.now() >= known.dueMs) {
       const [began, until] = [performance.now(), curve.span.untilMs ?? Math.max(now, points.at(-1).time)];
