@@ -267,3 +267,31 @@ fn an_all_clear_that_waits_goes_out_though_its_rule_is_renamed() {
     let follow = format!("follow --rules rules.toml --bookmark place --mqtt {}", broker.address);
     assert_eq!(site.spawn(&follow).wait_for("ENDED"), ended);
 }
+
+#[test]
+#[should_panic(expected = "the old rule's alert has no all-clear")]
+fn known_issue_an_alert_that_stands_when_its_rule_is_renamed_gets_its_all_clear() {
+    let site = Site::start();
+    let rules =
+        "sender = 'a@b'\n[[rule]]\nname = 'old-name'\ngauges = { gauge-0 = 0 }\nkind = 'level'\nabove = 3";
+    let follow = "follow --rules rules.toml --bookmark place --alerts alerts";
+    let documents = |rule: &str| {
+        let names = std::fs::read_dir(site.path("alerts")).into_iter().flatten().flatten();
+        names.filter(|it| it.file_name().to_string_lossy().ends_with(&format!("{rule}.xml"))).count()
+    };
+    site.write("rules.toml", rules);
+    let mut follower = site.spawn(follow);
+    site.submit(0, "level=4");
+    eventually(|| "an alert".into(), || (documents("old-name") == 1).then_some(()));
+    follower.stop();
+    site.write("rules.toml", &rules.replace("old-name", "new-name"));
+    let _follower = site.spawn(follow);
+    for (level, count) in [(4, 1), (1, 2)] {
+        let is_told = || {
+            site.submit(0, &format!("level={level}"));
+            (documents("new-name") >= count).then_some(())
+        };
+        eventually(|| "the new rule's document".into(), is_told);
+    }
+    assert_eq!(documents("old-name"), 2, "the old rule's alert has no all-clear");
+}

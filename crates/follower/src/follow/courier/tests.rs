@@ -206,3 +206,18 @@ async fn a_late_document_that_always_fails_holds_up_nothing_and_is_given_up() {
     assert_eq!(rig.taken(), Vec::from_iter((1..15).map(|count| name(("a", 0, count)))));
     assert!(rig.folder.path().join("place.webhook/00000000-a-0-0.json.passed").exists());
 }
+
+/// No bookmark offers an unsaved alert again. A file in the folder's place stands for a disk that refuses it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the unsaved alert is lost")]
+async fn known_issue_an_unsaved_alert_outlasts_a_full_disk_and_a_restart() {
+    let rig = Rig::new(|_| (7, Ok(())));
+    let (bookmark, folder) = (rig.folder.path().join("place"), rig.folder.path().join("place.webhook"));
+    let courier = Courier::open(rig.pager.clone(), (&bookmark, "id".into()), &rig.roster).unwrap();
+    fs::remove_dir(&folder).and_then(|()| fs::write(&folder, "")).unwrap();
+    let message = Message { identifier: "unsaved".into(), summary: String::new(), xml: String::new() };
+    assert!(courier.take(&rig.roster, &("a".into(), None), &message, None, false).await.is_err());
+    fs::remove_file(&folder).unwrap();
+    rig.live([], 60_000).await;
+    assert_eq!(rig.taken(), ["unsaved"], "the unsaved alert is lost");
+}

@@ -142,3 +142,16 @@ fn known_issue_the_identifier_of_a_calm_reading_is_not_taken_for_an_alert_of_a_r
     let output = site.output(&format!("officer ack tidewatch-{valley}-{calm}-r --key ann.key"), "");
     assert!(!output.status.success(), "it was taken for an alert");
 }
+
+/// That page runs only the new rule, and so cannot tell whether this alert stood when the rule's name was acknowledged.
+#[test]
+#[should_panic(expected = "it is not acknowledged")]
+fn known_issue_a_page_that_is_first_opened_after_an_edit_knows_the_acknowledgement() {
+    let site = staffed();
+    adopt(&site, "gauges = { gauge-0 = 0 }; kind = 'level'; above = 3");
+    site.submit(0, "level=4");
+    say(&site, "ann", "ack r");
+    adopt(&site, "gauges = { gauge-0 = 0 }; kind = 'level'; above = 2.8");
+    let alert = || Some(site.get(1, "/page/shift.json")["alerts"][0].take()).filter(Value::is_object);
+    assert_eq!(eventually(|| "an alert".into(), alert)["is_acknowledged"], true, "it is not acknowledged");
+}
