@@ -7,3 +7,63 @@ One machine of 32 cores holds about 300 nodes, and with 1,000 it is itself the l
 1. Where does a reading's time go at full size, in a calm valley, on rough links between sites, under lying authors and in a flood on cheap processors?
 2. Do the drill's backhauls add anything of their own at that size?
 3. Does each cure that works on 100 to 300 nodes still work on 1,000, with the old and the new program in turn on the same machines?
+
+## The first table
+
+These are single runs of `d3f29e16`, whose protocol is that of `48088cfe` but for [the throttle](../decisions/who-the-quorum-needs.md), built without link-time optimisation. Each had 1,000 real nodes and 4,000 gauges on virtual machines with AVX-512, whose clocks agree within tens of milliseconds.
+`tidewatch judge --timing` printed the figures, and [the reports](../../benchmarks/reports/trouble) have each run second by second. In every run each reading was saved, and no log forked.
+
+`valley` ran for 30 s, with 20 gauges at five readings a second and a quarter of the nodes killed after 10 s. `ambush` ran for 45 s, and its liars began after 10. In `full-backhauls`, links of 25 Mbit/s narrow to 3 for 10 s.
+
+| | `valley` | `ten-sites` | `backhauls` | `dark-sites` | `rough-sites` | `full-backhauls` | `ambush` | `moving-flood` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Cores a node | 0.32 | 0.32 | 0.32 | 0.32 | 0.32 | 0.32 | 0.32 | 0.19 |
+| Time that the hosts withheld: all, the worst, % | 6, 45 | 4, 47 | 4, 44 | 3, 27 | 4, 42 | 7, 44 | 5, 49 | 4, 19 |
+| A typical reading, ms | 390 | 356 | 482 | 709 | 424 | 11,888 | 30,572 | 1,088 |
+| The slowest 1%, ms | 619 | 554 | 1,341 | 1,511 | **3,326** | **22,325** | **55,596** | 2,860 |
+| Echoed: half, 90%, last | 74, 101, 240 | 66, 98, 143 | 85, 130, 186 | 134, 187, 250 | 114, 136, 187 | 628, 687, 981 | 76, 120, 391 | 271, 343, 526 |
+| Closed | 165, 177, 254 | 141, 151, 179 | 192, 201, 234 | 254, 274, 424 | 184, 193, 232 | 1,405, 1,463, 1,511 | 163, 177, 282 | 417, 458, 677 |
+| Ordered | 172, 186, 323 | 148, 161, 214 | 200, 214, 274 | 261, 281, 360 | 191, 204, 269 | 1,434, 1,729, 2,019 | 168, 184, 376 | 458, 503, 710 |
+| Sealed | 255, 268, 438 | 217, 227, 272 | 283, 292, 319 | 351, 387, 540 | 261, 271, 319 | 1,917, 1,960, 2,225 | 248, 264, 479 | 586, 628, 986 |
+| The slowest tenth of rounds: closed, sealed | 191, 284 | 164, 243 | 638, 771 | 620, 762 | 1,085, 1,455 | 3,536, 11,494 | 4,432, 24,932 | 911, 1,168 |
+| Computing, % | 8.2 | 7.2 | 7.1 | 8.2 | 7.1 | 4.5 | 5.9 | 6.0 |
+| Sending, % | 0.5 | 0.5 | 0.5 | 0.7 | 0.5 | 0.4 | 0.4 | 0.6 |
+| Waiting for a core, % | 5.4 | 6.6 | 4.6 | 15.5 | 6.1 | 4.9 | 6.5 | 28.6 |
+| Waiting for peers, % | 85.9 | 85.7 | 87.8 | 75.6 | 86.3 | 90.2 | 87.2 | 64.8 |
+| In syncs, on other threads, % | 8.9 | 7.0 | 6.1 | 7.0 | 5.5 | 2.0 | 2.0 | 9.4 |
+| A typical reading's way | 8, 115, 166, 7, 94 | 6, 119, 143, 8, 81 | 17, 155, 204, 8, 101 | 13, 135, 412, 20, 129 | 7, 142, 185, 8, 83 | 6,202, 3,800, 1,024, 744, 147 | 7,514, 17,761, 2,349, 3,630, 618 | 56, 213, 524, 51, 240 |
+| The slowest 1%'s way | 73, 160, 205, 7, 251 | 33, 299, 146, 7, 131 | 25, 342, 831, 143, 111 | 29, 992, 772, 8, 105 | 44, 548, 1,273, 1,314, 384 | 20,526, 1,852, 408, 12, 120 | 47,263, 4,838, 3,410, 1,942, 1,373 | 398, 1,452, 808, 47, 468 |
+| Rounds that gave up a slot | 0 of 174 | 0 of 180 | 6 of 182 | 0 of 190 | 11 of 299 | 15 of 48 | 23 of 96 | 8 of 145 |
+| Correct authors dismissed | 0 | 0 | 2 | 0 | 6 | 22 | 19 | 0 |
+| A node's CPU, ms/s | 91 | 80 | 80 | 113 | 84 | 60 | 82 | 96 |
+| Its kB/s | 373 | 358 | 343 | 693 | 357 | 184 | 542 | 727 |
+| The worst 2 s across the middle, over the calm rate | 1.0 | 1.0 | 1.7 | 7.2 | 4.2 | 4.2 | 4.0 | 3.0 |
+
+The phases are milliseconds from a round's first shard, in the median round. The shares are those of the protocol's thread, among the first 90% of the nodes to seal each round.
+A reading's way has five parts, in milliseconds: until a node has it, until the round of its vertex begins, until that closes, until it is ordered, and until the gauge has the receipt.
+
+**The limit.** A hop takes 18 ms on average here. Any protocol that gives a quorum's receipt needs three, or about 55 ms. This design has about eleven hops, two syncs and half a pace, which makes about 290 ms.
+A calm valley takes 1.2 to 1.3 times that for a typical reading, and about twice for the slowest 1%. The flood's signatures and rounds should take 0.055 of a core by [the roofline](../../docs/performance.md#what-a-node-costs), and a node used 0.096.
+
+**Why the last were last.** In the calm runs, the four machines that most often held the last tenth had lost 19 to 47% of their time to their hosts. In sites, the two ends of the valley come next. A quorum waits for neither, and from 90% to the last node is under 0.4 s in every median round.
+So the slow runs are not slow in their tails. The median node waits, for peers in all but the flood.
+
+**What it shows.**
+
+1. With routers that add nothing, `ten-sites` and `dark-sites` meet their aims as they are. Earlier figures of 4.3 and 12.7 s were mostly the drill's own. But the two sites that came back needed 54 s to catch up.
+2. In `backhauls`, 86% of the nodes were throttled before the load began. They cast timeout votes all the while, which doubled the bytes and cost two correct authors their lanes.
+3. Under jitter, the slowest readings spend a third of their wait on an open slot, and another third until an anchor has decided it. Both follow from dismissals of correct authors.
+4. `ambush` has two ways to go. Two further runs on these machines, with the same seed, took 3.3 and 4.1 s, the second with some trial cures. This one fell into a cascade, in which 19 correct authors were dismissed and nothing was saved for 31 s.
+5. The flood depends on the hosts. On these it just met the aim, and on hosts that withheld 6 to 21% of their time `48088cfe` had taken 6 to 18 s. So only runs in turn on the same machines can be compared.
+
+## Two cures for the flood that failed before
+
+These ran in turn with `48088cfe`, on 24 unsteady machines.
+
+| Seeds 1 and 2 | p99, s | Rounds that gave up a slot |
+|---|--:|--:|
+| Unchanged | 17.8, 6.2 | 8, 5 |
+| Vertices of up to 2,507 entries, and not 1,003 | 9.9, 7.0 | 18, 15 |
+| That, with rounds put off by one pace at most, and not four | 28.1, 26.1 | 42, 37 |
+
+A larger vertex takes longer to spread and to check, so more of them were given up.
