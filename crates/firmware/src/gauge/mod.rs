@@ -35,6 +35,8 @@ use crate::{
 
 /// For so many of the oldest numbers, a receipt that comes before its turn is noted.
 const WINDOW: u64 = 32;
+/// The most readings that keep their room behind one which waits for the archives. Then that is signed again.
+const HELD_MAX: u64 = 128;
 /// On a link that carries less, many receipts at once would crowd out all else.
 const THIN_BYTES_PER_S: u32 = 8_000;
 
@@ -76,6 +78,8 @@ pub struct Gauge<K, S> {
     is_rekeyed: bool,
     /// Whether a node has said that an old number's receipt is in absent archives. Requests then ask for the state.
     lacks_receipts: bool,
+    /// Whether the spool has refused the last reading.
+    is_full: bool,
     /// When to ask for a receipt. The first is not put off, since it shows whether the numbers are taken.
     receipt_at: Option<Duration>,
 }
@@ -173,6 +177,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             inherited,
             is_rekeyed: false,
             lacks_receipts: false,
+            is_full: false,
             receipt_at: Some(Duration::ZERO),
         };
         gauge.check_key();
@@ -185,7 +190,8 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
         let number = self.queue.next_number();
         let entry =
             Entry::reading(self.settings.sensor, number, time_ms, measurements).ok_or(Unrecorded::Count)?;
-        if !self.queue.append(&entry.signed(&self.keys)) {
+        self.is_full = !self.queue.append(&entry.signed(&self.keys));
+        if self.is_full {
             return Err(Unrecorded::Spool);
         }
         if self.request.as_ref().is_some_and(|request| request.number() + 1 == number) {
@@ -335,7 +341,7 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             (Verdict::Archived, Some(_)) => {
                 // A log that ends beyond this run has it all from an earlier life.
                 let is_clear = number == self.gap_holds && self.chain.sealed_number() > self.queue.last();
-                return self.doubt(now, number, is_clear);
+                return self.doubt(now, number, is_clear, true);
             }
             // It can be read again, so its receipt will tell what has become of it.
             (Verdict::Lost, Some(_)) => return self.ask_again_later(now),
@@ -719,18 +725,30 @@ impl<K: Keys, S: Spool> Gauge<K, S> {
             self.verdicts[slot(number)] = Some(Verdict::Saved);
             return self.next_settled(now);
         }
-        self.doubt(now, number, is_saved == Some(false) || number == self.gap_holds)
+        self.doubt(now, number, is_saved == Some(false) || number == self.gap_holds, false)
     }
 
     /// Counts the oldest number as taken if that `is_clear`, or once each node has had its turn to show the reading.
-    fn doubt(&mut self, now: Duration, number: u64, is_clear: bool) -> Option<Settled> {
+    fn doubt(&mut self, now: Duration, number: u64, is_clear: bool, is_archived: bool) -> Option<Settled> {
         let (addresses, liars) = (self.settings.addresses, self.liars());
         if !is_clear && !self.doubt.get_or_insert(Doubt::new(now)).show(now, addresses, liars) {
             self.retry.leave(now);
             return None;
         }
+        if is_archived && self.is_likely_saved(number) {
+            return self.ask_again_later(now);
+        }
         (self.verdicts[slot(number)], self.gap_holds) = (Some(Verdict::Taken), number + 1);
         self.next_settled(now)
+    }
+
+    /// Whether a reading had better wait for the archives than be signed again. It is from before the start, of a spool that
+    /// has met the log, and the log has no number that the spool has not given. Later readings are logged meanwhile, and
+    /// only their room is not freed.
+    fn is_likely_saved(&self, number: u64) -> bool {
+        let (last, has_met_log) = (self.queue.last(), self.queue.spool().released() > 0);
+        let has_room = !self.is_full && last < number + HELD_MAX;
+        number <= self.inherited && has_met_log && self.chain.sealed_number() <= last && has_room
     }
 
     /// The oldest entries have other numbers than the gauge took them to have, so it has asked about the wrong ones.

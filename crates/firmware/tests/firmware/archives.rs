@@ -2,7 +2,7 @@
 
 use tidewatch_firmware::Settled;
 
-use crate::link::{saved, spool_of, taken};
+use crate::link::{saved, spool_of, taken, values};
 use crate::world::{Act, VALLEY, World};
 use crate::{Memory, reading};
 
@@ -45,4 +45,39 @@ fn a_reading_that_was_logged_before_a_long_sleep_is_proved_by_the_chain() {
     world.archived = 1;
     world.pass(5_000);
     assert_eq!((world.settled, world.log.len()), (vec![saved(1)], 1));
+}
+
+/// The second reading is logged, and the gauge has started without its receipt and without a bookmark.
+fn without_a_bookmark() -> World {
+    let mut world = World::new(&[Act::Well; 4], Memory::default(), 1);
+    world.record(1);
+    world.pass(5_000);
+    world.record(2);
+    let stopped = world.gauge.spool().clone();
+    world.pass(5_000);
+    world.archived = 2;
+    world.restart(stopped);
+    world
+}
+
+#[test]
+fn without_a_bookmark_a_reading_waits_for_the_archives_and_holds_up_no_later_one() {
+    let mut world = without_a_bookmark();
+    for value in 3..10 {
+        world.pass(40_000 + 700 * value);
+        world.record(value as i32);
+        world.pass(3_000);
+        assert_eq!(values(&world.log), Vec::from_iter(1..=value as i32));
+    }
+    world.archived = 0;
+    world.pass(30_000);
+    assert_eq!((world.log.len(), world.gauge.deadline()), (9, None));
+}
+
+#[test]
+#[should_panic(expected = "logged twice")]
+fn known_issue_a_reading_that_waits_for_the_archives_behind_128_others_is_logged_once() {
+    let mut world = without_a_bookmark();
+    world.report(140, 5_000);
+    assert_eq!(world.log.len(), 142, "logged twice");
 }
