@@ -22,7 +22,7 @@ use tokio_modbus::client::{Client, tcp};
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
 use super::Outlet;
-use super::turns::Turns;
+use super::turns::{Standing, Turns};
 use crate::{Declaration, Notice};
 
 const PORT: u16 = 502;
@@ -122,11 +122,10 @@ impl Poll {
         let (mut ticks, mut told) = (interval(self.every.0), None);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let name = format!("Modbus unit {} at {}:{}", self.unit, self.device.0, self.device.1);
-        let (turns, mut misses) = (Turns::at(&self.device.0, self.device.1), 0);
+        let (turns, mut standing) = (Turns::at(&self.device.0, self.device.1), Standing::default());
         loop {
             ticks.tick().await;
-            let (time, Answers { values, faults, is_silent, .. }) = self.poll(&turns, misses).await;
-            misses = if is_silent || values.is_empty() { misses.saturating_add(1) } else { 0 };
+            let (time, Answers { values, faults, .. }) = self.poll(&turns, &mut standing).await;
             if told.as_ref() != Some(&faults) {
                 let absent = |why: &String| Notice::Absent(name.clone().into(), why.clone());
                 let well = faults.is_empty().then(|| Notice::Listening(name.clone()));
@@ -142,26 +141,46 @@ impl Poll {
     }
 
     /// The fullest try, and when that began.
-    async fn poll(&self, turns: &Turns, misses: u8) -> (Timestamp, Answers) {
-        let (mut deadline, mut best) = (None, None::<(Timestamp, Answers)>);
+    async fn poll(&self, turns: &Turns, standing: &mut Standing) -> (Timestamp, Answers) {
+        let (mut deadline, mut best, mut claim) = (None, None::<(Timestamp, Answers)>, None);
         loop {
-            let turn = turns.wait(misses).await;
-            let deadline = *deadline.get_or_insert(Instant::now() + TRIES_FOR.min(self.every.0 / 2));
-            let (time, mut answers) = (Timestamp::now(), Answers::default());
-            if let Err(why) = self.ask(&mut answers).await {
-                answers.is_turned_away |= !answers.is_silent;
-                answers.faults.insert(why);
+            let Some((time, took, answers)) = turns.take(standing, self.try_once()).await else {
+                (standing.misses, claim) = (standing.misses.max(1), None);
+                continue;
+            };
+            let (is_turned_away, is_silent) =
+                (answers.is_turned_away && !answers.is_silent, answers.is_silent);
+            if is_turned_away && standing.misses == 0 && claim.is_none() {
+                claim = turns.claim().await;
             }
-            drop(turn);
-            let is_last = !answers.is_turned_away || answers.is_silent || Instant::now() >= deadline;
+            if !is_silent && !answers.values.is_empty() {
+                turns.note_answer(standing, took);
+            }
+            let deadline = *deadline.get_or_insert(Instant::now() + TRIES_FOR.min(self.every.0 / 2));
             let count = |it: &Answers| it.values.matches(',').count();
             let fullest = best.filter(|(_, it)| count(it) > count(&answers)).unwrap_or((time, answers));
-            if is_last {
+            // It may only have waited behind overdue tries on the gateway's serial line.
+            if is_silent && standing.misses == 0 && fullest.1.values.is_empty() {
+                (standing.misses, claim, best) = (1, None, None);
+                continue;
+            } else if !is_turned_away || Instant::now() >= deadline {
+                let has_missed = fullest.1.is_silent || fullest.1.values.is_empty();
+                standing.misses = if has_missed { standing.misses.saturating_add(1) } else { 0 };
                 return fullest;
             }
             best = Some(fullest);
             sleep(Duration::from_millis(rand::random_range(PAUSE_MS))).await;
         }
+    }
+
+    /// With when it began, and how long it took.
+    async fn try_once(&self) -> (Timestamp, Duration, Answers) {
+        let (time, began, mut answers) = (Timestamp::now(), Instant::now(), Answers::default());
+        if let Err(why) = self.ask(&mut answers).await {
+            answers.is_turned_away |= !answers.is_silent;
+            answers.faults.insert(why);
+        }
+        (time, began.elapsed(), answers)
     }
 
     /// A register that the sensor refuses costs no other.
