@@ -534,6 +534,14 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [The gap for a lost pipe stood up to three rows behind the loss](bug-gap-for-a-lost-pipe-comes-late.md)
 - [A gauge kept an old period, an old key, and the name of a spool that had moved](bug-gauge-keeps-what-it-started-with.md)
 - [A gauge waited for the receipt of a dropped entry](bug-gauges-waited-for-dropped-receipts.md)
+- [An old copy of a spool moved its new rows to `skipped`](bug-old-copy-skips-its-new-rows.md)
+- [A new spool logged its file again while the archives were away](bug-new-spool-logs-its-file-again-without-archives.md)
+- [An old copy of a spool logged its file's later rows again](bug-old-copy-logs-later-rows-again.md)
+- [Corrections passed for an offset that nobody had declared](bug-corrections-pass-for-an-undeclared-offset.md)
+- [Firmware without its bookmark signed a reading again while the archives were away](bug-firmware-signs-again-without-archives.md)
+- [Dead Modbus units held up live ones at a start, and at a gateway with one connection](bug-dead-modbus-units-hold-up-a-start.md)
+- [A revoked gauge, or one beyond its allowance, filled its fleet's disk](bug-one-gauge-fills-a-fleets-disk.md)
+- [A flood's unreadable row left no gap in three ways](bug-unreadable-flood-leaves-no-gap.md)
 - [Four kinds of honest input had needless gaps](bug-honest-rows-are-doubted.md)
 - [Ids were taken for places, in a roster that did not list its sites in order](bug-ids-were-taken-for-places.md)
 - [An import knew nothing of its gauge's station, counter or present](bug-import-begins-from-nothing.md)

@@ -71,6 +71,7 @@ These replace many of the entries under [Bugs](../bugs/README.md).
 | [a-rosters-past](a-rosters-past.md) | Where does a roster keep its past? |
 | [a-vote-outlasts-an-offer](a-vote-outlasts-an-offer.md) | What does a node keep when a restore is begun again? |
 | [live-work-needs-no-archive](live-work-needs-no-archive.md) | Live work needs no archive |
+| [silence-is-no-answer](silence-is-no-answer.md) | An archive's silence is no answer |
 | [log-time-is-a-range](log-time-is-a-range.md) | How do rules allow for the old log time of the first rounds after an outage? |
 | [old-rows-give-way](old-rows-give-way.md) | How do live rows go ahead of imports and backlogs? |
 | [one-budget-for-a-disk](one-budget-for-a-disk.md) | How do spools share a disk, and what becomes of an absent gauge's messages? |

@@ -36,4 +36,6 @@ Clients cut a long stretch at past states, which the archives give. A node there
 | Forget the row | An old copy of a spool has rows that the log lacks |
 | **Keep the row in `skipped`, on the word of f + 1 nodes** | Nothing is lost or doubled, and a liar cannot bring it about |
 
+That choice lost rows, and [was replaced](silence-is-no-answer.md).
+
 Firmware has no `skipped`, and already signs a reading again when it cannot tell, so it does that here. Its chain settles the usual case of a long sleep exactly. To ask for the state before the first reading of an empty spool would change every gauge's first exchange, and a liar could give an old one.

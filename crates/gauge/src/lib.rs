@@ -43,7 +43,7 @@ use parking_lot::Mutex;
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use tidewatch_client::{Client, Pacer, Reader, Refused};
 use tidewatch_disk::FolderDisk;
-use tidewatch_proof::{Hash, Seal, SensorId, SensorSecret};
+use tidewatch_proof::{Hash, Seal, SensorId, SensorSecret, SensorStatus};
 use tokio::time::Instant;
 
 pub use self::blocking::blocking;
@@ -70,6 +70,11 @@ pub enum Error {
     /// Its key is not a sensor's.
     #[error("the roster has no sensor with this key")]
     UnknownKey,
+    /// Its key is revoked, so it takes no row that it could never hand in.
+    #[error(
+        "its key is revoked: give the sensor a new one with `tidewatch roster rekey`, or take the gauge out of service"
+    )]
+    Revoked,
     /// Its spool cannot be used.
     #[error("the spool cannot be used: {0}")]
     Spool(#[from] io::Error),
@@ -95,6 +100,12 @@ pub enum Error {
         time = notice::roughly(*.1)
     )]
     OldRowsLeft(u64, Duration),
+    /// The same, while nothing shows which of the old ones the log has.
+    #[error(
+        "its newest rows are saved, and {0} old ones wait in the spool until the log can be searched for them: later runs \
+         hand in those that it lacks, once an archive answers"
+    )]
+    NotLookedUp(u64),
     /// A reading breaks a limit.
     #[error(transparent)]
     Sign(#[from] tidewatch_proof::Error),
@@ -155,6 +166,9 @@ impl Gauge {
     ) -> Result<Self, Error> {
         let roster = reader.roster();
         let sensor = roster.find_sensor(&secret.public()).ok_or(Error::UnknownKey)?;
+        if roster.sensor(sensor).is_some_and(|it| it.status == SensorStatus::Revoked) {
+            return Err(Error::Revoked);
+        }
         let network = roster.params().network;
         let neighbours = Neighbours::at(folder);
         let open = || {

@@ -34,7 +34,8 @@ const NOT_OLD: &str = "they are recent, and later than the gauge's last, so they
 const TAKEN_BACK: &str = "it was logged, and then corrected. If this is no old download, and the correction was wrong, the log \
     has the wrong value for that time";
 
-const NOT_LOOKED_UP: &str = "this spool is new, and cannot read the log, so its old rows are imported though they may be there \
+const LOOKING_UP: &str = "old rows wait until the log can be searched for them";
+const NOT_LOOKED_UP: &str = "this gauge cannot read the log, so its old rows are imported though they may be there \
     already: on a private log, give the gauge a token";
 
 const SET_BACK: &str = "more rows wait than the gauge's allowance can carry at once: signing the newest first, behind a gap, \
@@ -105,6 +106,8 @@ pub enum Notice {
     TakenBack(Measurement, Timestamp),
     /// So many rows of a spool that has replaced another are in the log already, and are passed over.
     LookedUp(u64),
+    /// The log cannot be read for now, so such rows wait.
+    LookingUp(ReadError),
     /// The log cannot be read to find out, so such rows are signed as an import.
     NotLookedUp(ReadError),
     /// A backlog is more than the allowance can carry, so its earliest rows go later, as an import. It is said once.
@@ -205,16 +208,15 @@ impl fmt::Display for Notice {
             Self::NotOld(time) => write!(f, "signing rows such as that of {time} as readings: {NOT_OLD}"),
             Self::TakenBack(value, time) => write!(f, "passing over {value} for {time}: {TAKEN_BACK}"),
             Self::LookedUp(count) => {
-                write!(f, "passing over {count} rows, which the log has from another spool")
+                write!(f, "passing over {count} rows, which the log has already")
             }
+            Self::LookingUp(error) => write!(f, "{LOOKING_UP}: {error}"),
             Self::NotLookedUp(error) => write!(f, "{NOT_LOOKED_UP}: {error}"),
             Self::SetBack => f.write_str(SET_BACK),
             Self::OldRows(rows, time) => {
                 write!(f, "{rows} old rows will take about {} {OLD_ROWS}", roughly(*time))
             }
-            Self::Asking(error) => {
-                write!(f, "{ASKING}: {error}")
-            }
+            Self::Asking(error) => write!(f, "{ASKING}: {error}"),
             Self::RosterUnshown => f.write_str(UNSHOWN),
             Self::HeldUp { waiting, full, trouble } => {
                 let unread = if *full { ", and input is left unread" } else { "" };

@@ -13,6 +13,7 @@ use tidewatch_client::{Pacer, ReadError};
 use tidewatch_proof::{Reading, SensorId};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::last::dropped_ms;
 use crate::probe::{Probe, Unanswered};
 use crate::spool::{Counts, Spool, is_full};
 use crate::{BadInput, Error, Gauge, Notice};
@@ -35,8 +36,8 @@ pub(crate) enum Answer {
     },
     /// It reaches as far as it did, with something else for the gauge's readings from this number on.
     Whole(Result<Option<u64>, Unanswered>),
-    /// Only the archives have the receipts for these numbers, of which the first is the oldest that waits.
-    Dropped(RangeInclusive<u64>),
+    /// Only the archives have the receipts for these numbers, of which the first is the oldest that waits. With [`dropped_ms`].
+    Dropped(RangeInclusive<u64>, u64),
     Failed {
         error: ReadError,
         can_probe: bool,
@@ -140,7 +141,7 @@ impl Gauge {
     ) -> Result<(), Error> {
         let outcome = match answer {
             Answer::Short { last, reading } => self.go_back(last, reading, logged).await,
-            Answer::Dropped(numbers) => self.do_without_receipts(numbers).await,
+            Answer::Dropped(numbers, dropped_ms) => self.do_without_receipts(numbers, dropped_ms).await,
             Answer::Whole(Ok(first_lost)) if self.inquiry.checks => {
                 let to = self.counts.unchecked;
                 let kept = self.with_spool(move |spool| spool.end_check(first_lost)).await;
@@ -192,13 +193,17 @@ impl Gauge {
         Ok(())
     }
 
-    /// Sets those rows aside, unless a receipt has come meanwhile.
-    async fn do_without_receipts(&mut self, numbers: RangeInclusive<u64>) -> std::io::Result<()> {
+    /// Goes on without them, unless a receipt has come meanwhile.
+    async fn do_without_receipts(
+        &mut self,
+        numbers: RangeInclusive<u64>,
+        dropped_ms: u64,
+    ) -> std::io::Result<()> {
         if self.spool.lock().oldest_number() != Some(*numbers.start()) {
             return Ok(());
         }
         self.hand_in_anew();
-        self.with_spool(move |spool| spool.set_aside_unproved(*numbers.end())).await
+        self.with_spool(move |spool| spool.do_without_receipts(*numbers.end(), dropped_ms)).await
     }
 
     /// Forgets all that is in flight.
@@ -212,7 +217,7 @@ async fn ask_dropped(probe: &Probe, sensor: SensorId, counts: Counts, oldest: Op
     let (oldest, up_to) = (oldest?, counts.logged + counts.waiting);
     let dropped = probe.reader.own_dropped(sensor, &probe.secret, oldest, up_to).await?;
     sleep(ARCHIVE_PATIENCE).await;
-    Some(Answer::Dropped(oldest..=dropped))
+    Some(Answer::Dropped(oldest..=dropped, dropped_ms(&probe.reader, sensor).await))
 }
 
 async fn ask(probe: &Probe, sensor: SensorId, Counts { logged, waiting, unchecked, .. }: Counts) -> Answer {

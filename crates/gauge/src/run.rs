@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use tidewatch_client::ReadError;
-use tidewatch_proof::{Entry, Kind};
+use tidewatch_proof::Kind;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -51,6 +51,7 @@ struct Inlet {
     is_open: bool,
     /// Whether the gauge may give up on a full disk.
     can_wait: bool,
+    is_file: bool,
     /// Whether it is said to hold old records.
     is_import: bool,
     /// What its rows mean, and the roster's period of rain by which the spool judges them.
@@ -98,7 +99,7 @@ impl Gauge {
         tokio::spawn(source.run(start, outlet));
         let (held, no_room, refusal) = (Vec::new(), None, None);
         let mut inlet =
-            Inlet { deliveries, is_open: true, can_wait, is_import, terms, held, no_room, refusal };
+            Inlet { deliveries, is_open: true, can_wait, is_file, is_import, terms, held, no_room, refusal };
 
         let worked = self.work(&mut inlet, stop).await;
         let is_read = !inlet.is_open && inlet.held.is_empty();
@@ -134,6 +135,9 @@ impl Gauge {
         if !self.awaits_old(inlet) {
             return Some(inlet.refusal.take().map_or(Ok(Ending::Saved), |why| Err(Error::Source(why))));
         }
+        if self.look_up.is_held_up() && !inlet.is_import {
+            return Some(Err(Error::NotLookedUp(self.counts.old.rows)));
+        }
         let time = self.counts.old.time.filter(|&time| time > OLD_PATIENCE && !inlet.is_import)?;
         Some(Err(Error::OldRowsLeft(self.counts.old.rows, time)))
     }
@@ -151,7 +155,8 @@ impl Gauge {
     }
 
     async fn work(&mut self, inlet: &mut Inlet, stop: impl Future<Output = ()>) -> Result<Ending, Error> {
-        let (mut stop, mut asking, mut has_told) = (pin!(stop), Some(self.ask(Duration::ZERO)), false);
+        let (mut stop, mut asking, mut has_told) =
+            (pin!(stop), Some(self.ask(Duration::ZERO, inlet.is_file)), false);
         let (mut held_up_at, mut tend_at) = (Instant::now() + HELD_UP.0, Instant::now() + TEND_PERIOD);
         let (mut retry_at, mut is_held_up) = (Instant::now(), false);
         let (mut ahead, mut told_old) = (Ahead::default(), 0);
@@ -185,7 +190,7 @@ impl Gauge {
                     (held_up_at, is_held_up) = (Instant::now() + HELD_UP.0, false);
                 }
                 Some(answer) = OptionFuture::from(asking.as_mut()) => {
-                    asking = answer.is_err().then(|| self.ask(ASK_PAUSE));
+                    asking = answer.is_err().then(|| self.ask(ASK_PAUSE, inlet.is_file));
                     held_up_at = Instant::now() + HELD_UP.0;
                     match answer {
                         Ok(last) => self.learn(last).await?,
@@ -224,9 +229,9 @@ impl Gauge {
     }
 
     /// Takes what the nodes have said at the start of the sensor's last entry.
-    async fn learn(&mut self, last: Option<Last>) -> io::Result<()> {
+    async fn learn(&mut self, last: Option<Option<Last>>) -> io::Result<()> {
         self.mind_restores().await?;
-        if last.as_ref().is_some_and(|last| last.as_ref().map_or(0, Entry::number) < self.counts.logged) {
+        if last.as_ref().is_some_and(|last| last.as_ref().map_or(0, Last::number) < self.counts.logged) {
             self.inquiry.want();
         }
         if self.with_spool(move |spool| spool.meet_log(last.flatten().as_ref())).await? {
@@ -329,11 +334,28 @@ impl Gauge {
 
     /// A new spool may stand in for a lost one, so it gives no number until a quorum has said which was the last. An
     /// old one asks too, but does not depend on the link being up.
-    fn ask(&self, pause: Duration) -> BoxFuture<'static, Result<Option<Last>, ReadError>> {
-        if !self.counts.is_new {
-            return self.ask_known_entry().map(Ok).boxed();
-        }
-        let question = self.ask_last_entry();
-        sleep(pause).then(|()| question).map_ok(Some).boxed()
+    fn ask(
+        &self,
+        pause: Duration,
+        is_file: bool,
+    ) -> BoxFuture<'static, Result<Option<Option<Last>>, ReadError>> {
+        let question = match self.counts.is_new {
+            true => self.ask_last_entry().map_ok(Some).boxed(),
+            false => self.ask_known_entry().map(Ok).boxed(),
+        };
+        let (reader, own) = (self.reader.clone(), self.counts.logged + self.counts.waiting);
+        let is_new = self.counts.is_new;
+        Box::pin(async move {
+            sleep(pause).await;
+            let mut answer = question.await?;
+            // A file may have the rows that another spool has logged.
+            if let Some(Some(last)) = &mut answer
+                && is_file
+                && (is_new || last.number() > own)
+            {
+                last.look_back(&reader).await;
+            }
+            Ok(answer)
+        })
     }
 }

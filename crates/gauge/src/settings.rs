@@ -85,6 +85,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// Tells its fleet whether the gauge has found its key revoked, and so will take no messages.
+    pub fn note_revoked(&self, is_revoked: bool) {
+        self.mailbox.iter().for_each(|it| it.note_revoked(is_revoked));
+    }
+
     /// Reads the declaration's file, and lays the other keys over it.
     pub fn declaration(&self) -> Result<Declaration, String> {
         let about = |why| match &self.declaration {

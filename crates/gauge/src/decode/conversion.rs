@@ -39,8 +39,27 @@ impl Conversion {
         own.map_or((0.0, 1.0), |&(_, [zero, one])| (float(zero), float(one.saturating_sub(zero))))
     }
 
-    /// Whether one change of conversion turns the first value of each pair into the second.
-    pub(crate) fn explains(pairs: [(f64, f64); 3]) -> bool {
+    /// Whether it gives the logger's 0 another value, and whether it changes the size of a step.
+    pub(crate) fn shifts_and_scales(&self, kind: Kind) -> (bool, bool) {
+        let (offset, factor) = self.of(kind);
+        (offset != 0.0, factor != 1.0)
+    }
+
+    /// Whether a new offset, a new scale or both turn the first value of each pair into the second.
+    pub(crate) fn explains(pairs: [(f64, f64); 3], changes: (bool, bool)) -> bool {
+        let far = pairs.into_iter().fold(pairs[0], |far, it| if it.0.abs() > far.0.abs() { it } else { far });
+        let shifts_alike = |(x, y): &(f64, f64)| {
+            ((y - x) - (far.1 - far.0)).abs() <= 2.0 * (rounding(far.0) + rounding(far.1))
+        };
+        match changes {
+            (false, false) => false,
+            (true, false) => pairs.iter().all(shifts_alike),
+            (false, true) => pairs.into_iter().all(|it| Self::are_in_line([far, it, (0.0, 0.0)])),
+            (true, true) => Self::are_in_line(pairs),
+        }
+    }
+
+    fn are_in_line(pairs: [(f64, f64); 3]) -> bool {
         let [(x0, y0), (x1, y1), (x2, y2)] = pairs;
         let (across, up) = ((x1 - x0).abs() + (x2 - x0).abs(), (y1 - y0).abs() + (y2 - y0).abs());
         let slack = 2.0 * (across * rounding(y0) + up * rounding(x0));

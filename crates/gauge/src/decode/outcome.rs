@@ -96,7 +96,11 @@ impl Decoded {
     /// Sets these bytes aside, and counts them as a loss if they may have been a row.
     pub(super) fn refuse(&mut self, it: SetAside, bytes: &[u8]) {
         let may_be_row = match it.why {
-            BadInput::Value(..) | BadInput::Count(0) | BadInput::OtherTopic | BadInput::Header(_) => false,
+            BadInput::Value(..) | BadInput::Count(0) | BadInput::OtherTopic => false,
+            // The rows under it are refused in their turn, but it may be one itself, unless it is a list of mere words.
+            BadInput::Header(_) => {
+                has_digit(bytes) || may_be_news(bytes) && !bytes.iter().any(|it| b",;\t|".contains(it))
+            }
             BadInput::Damaged | BadInput::TooLong => true,
             _ => !it.kept.is_empty(),
         };
@@ -168,7 +172,7 @@ impl SetAside {
     /// Keeps the bytes as a comment, so that no gauge reads them.
     pub fn whole(why: BadInput, bytes: &[u8], now_ms: u64) -> Self {
         let mut kept = String::new();
-        if has_digit(bytes) || matches!(why, BadInput::Header(_)) {
+        if may_be_news(bytes) || matches!(why, BadInput::Header(_)) {
             let text = bytes[..bytes.len().min(LINE_BYTES_MAX)].trim_ascii_end().escape_ascii();
             kept = format!(
                 "# {:.3} {}: {text}\n",
@@ -182,7 +186,7 @@ impl SetAside {
     /// Keeps a row of CSV behind the time at which it came, so that it can be given to a gauge again.
     pub(super) fn replayable(why: BadInput, line: &str, now_ms: u64) -> Self {
         let name = if line.split(',').all(|cell| cell.contains('=')) { "time=" } else { "" };
-        let kept = has_digit(line.as_bytes()).then(|| format!("{name}{:.3},{line}\n", timestamp(now_ms)));
+        let kept = may_be_news(line.as_bytes()).then(|| format!("{name}{:.3},{line}\n", timestamp(now_ms)));
         Self { why, kept: kept.unwrap_or_default() }
     }
 }
@@ -191,8 +195,15 @@ fn timestamp(ms: u64) -> Timestamp {
     Timestamp::from_millisecond(ms as i64).unwrap_or_default()
 }
 
-/// Without one, it holds no value.
-pub(super) fn has_digit(bytes: &[u8]) -> bool {
+/// A word such as `OVER` may stand for a flood too, and so may binary. A prompt or a greeting does not.
+fn may_be_news(bytes: &[u8]) -> bool {
+    let words = bytes.split(|&it| it.is_ascii_punctuation() || it.is_ascii_whitespace() || it == 0);
+    let is_greeting =
+        |word: &[u8]| ["", "ok", "ready", "online"].iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes()));
+    !{ words }.all(is_greeting)
+}
+
+fn has_digit(bytes: &[u8]) -> bool {
     bytes.iter().any(u8::is_ascii_digit)
 }
 
@@ -210,12 +221,6 @@ pub enum BadInput {
     /// It is a counter's step from a total that may be older than the last one that was logged.
     #[error("its rain may be logged already, since this spool has not signed the log's last rain")]
     StaleTotal,
-    /// The log has its number, and no receipt shows whether for this row.
-    #[error(
-        "it may or may not be saved, since the receipt for its number is in archives that do not give it. Look for it with \
-         `tidewatch history` once they do"
-    )]
-    Unproved,
     /// It has a counter's total under an old date, for which the spool has another step or none.
     #[error(
         "its total is no repeat, though its date is before the counter's last: set the logger's clock right, and \
@@ -236,6 +241,12 @@ pub enum BadInput {
     /// A port gave it while nothing had room for it.
     #[error("they were dropped, since the spool was full and a port cannot wait")]
     Dropped,
+    /// It waited for the gauge's allowance on a full disk.
+    #[error(
+        "they are lost, since the disk is full and other gauges need it: this gauge sends more than its allowance, so raise \
+         that with `tidewatch roster set-gauge`"
+    )]
+    BeyondAllowance,
     /// It has a time of its own, for which the spool cannot say what it has logged.
     #[error("the spool no longer knows which rows of that time it has logged, so this one might be doubled")]
     Forgotten,

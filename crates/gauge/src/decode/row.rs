@@ -10,7 +10,6 @@ use super::field::ONE_OF_A_KIND;
 use super::field::Role;
 use super::name::{Name, SERIES};
 use super::number::{is_nan, not_a_number, number, ungrouped, with_point};
-use super::outcome::has_digit;
 use super::sent_again::{OUT_OF_TURN, Sending, with_session};
 use super::station::Signs;
 use super::time::offset_in;
@@ -341,15 +340,6 @@ impl Pass<'_> {
             && self.decoded.set_aside.iter().any(is_ours)
         {
             self.decoded.lose(kind, None, Missing::Value);
-        }
-        // No row will come under a message's header to be refused, so that may have been the row.
-        let (bytes, decoded) = (self.record.bytes, &mut self.decoded);
-        if self.record.topic.is_some()
-            && decoded.rows.is_empty()
-            && decoded.set_aside.last().is_some_and(|it| matches!(it.why, BadInput::Header(_)))
-            && has_digit(bytes)
-        {
-            decoded.doubt(None, Refusal::of(None, false, &[bytes]));
         }
         self.decoded
     }

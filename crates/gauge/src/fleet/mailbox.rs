@@ -31,8 +31,8 @@ pub struct Mailbox {
     queue: watch::Sender<Queue>,
     /// When it was made, or its gauge last stored a letter. It is held while letters are read, released or moved.
     stored_at: Arc<Mutex<Instant>>,
-    /// It has a receiver while the gauge is running.
-    presence: watch::Sender<()>,
+    /// It has a receiver while the gauge is running, and holds whether its key was revoked at its last start.
+    presence: watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -77,10 +77,14 @@ impl Mailbox {
         &self.gauge
     }
 
-    /// Whether letters wait for a gauge that is not running, and has stored none for so long.
+    /// Whether letters wait for a gauge that is not running, and is revoked or has stored none for so long.
     pub(super) fn is_absent(&self, patience: Duration) -> bool {
         let is_stale = || self.stored_at.try_lock().is_some_and(|at| at.elapsed() >= patience);
-        self.presence.is_closed() && !self.look(VecDeque::is_empty) && is_stale()
+        self.presence.is_closed() && !self.look(VecDeque::is_empty) && (*self.presence.borrow() || is_stale())
+    }
+
+    pub(crate) fn note_revoked(&self, is_revoked: bool) {
+        self.presence.send_replace(is_revoked);
     }
 
     /// Keeps the gauge from its letters.

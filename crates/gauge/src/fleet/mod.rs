@@ -53,10 +53,13 @@ struct Desk {
     store: Option<Store>,
     neighbours: Arc<Neighbours>,
     confined_at: Instant,
+    /// The gauges that have lost their first letters, until that is said.
+    losers: Vec<String>,
 }
 
 impl Desk {
-    /// Makes the first of these durable, and gives their count. On a full disk, logged rows and strays give way to them.
+    /// Makes the first of these durable, and gives their count. On a full disk, logged rows, strays and absent
+    /// gauges give way to them.
     fn sort(&mut self, deliveries: &[Delivery]) -> io::Result<usize> {
         let (store, mut count) = (self.store.as_mut().expect("it is open"), deliveries.len());
         loop {
@@ -64,6 +67,11 @@ impl Desk {
             match self.neighbours.with_room(|| self.sorter.sort(store, &messages)) {
                 Err(error) if is_full(&error) && count > 1 => count /= 2,
                 Err(error) if is_full(&error) && store.drop_strays() => count = deliveries.len(),
+                Err(error) if is_full(&error) => {
+                    let free = store.room().free;
+                    self.losers.extend(self.sorter.confine_absent(store, absent::PATIENCE));
+                    count = if store.room().free > free { deliveries.len() } else { return Err(error) };
+                }
                 sorted => return sorted.map(|()| count),
             }
         }
@@ -71,9 +79,8 @@ impl Desk {
 
     /// Looks after the letters of absent gauges, if that is due, and gives what there is to say.
     fn tend(&mut self, folder: &Path) -> Vec<String> {
-        let mut losers = Vec::new();
         if let Some(store) = self.store.as_mut().filter(|_| self.confined_at.elapsed() >= RETRY_PERIOD) {
-            losers = self.sorter.confine_absent(store, absent::PATIENCE);
+            self.losers.extend(self.sorter.confine_absent(store, absent::PATIENCE));
             self.confined_at = Instant::now();
         }
         let (kept, path) =
@@ -84,7 +91,7 @@ impl Desk {
         let loss = |gauge| {
             format!("{gauge:?} is not running, and loses its oldest messages for want of room: {cure}")
         };
-        strays.chain(losers.into_iter().map(loss)).collect()
+        strays.chain(self.losers.drain(..).map(loss)).collect()
     }
 }
 
@@ -92,8 +99,13 @@ impl Fleet {
     /// `topic` has `{device}` as one of its parts.
     pub(crate) fn new(broker: Broker, topic: String, folder: PathBuf) -> Result<Self, String> {
         let (sorter, neighbours) = (Sorter::new(topic)?, Arc::default());
-        let desk =
-            Arc::new(Mutex::new(Desk { sorter, store: None, neighbours, confined_at: Instant::now() }));
+        let desk = Arc::new(Mutex::new(Desk {
+            sorter,
+            store: None,
+            neighbours,
+            confined_at: Instant::now(),
+            losers: Vec::new(),
+        }));
         Ok(Self { broker, folder, scratch: None, desk })
     }
 

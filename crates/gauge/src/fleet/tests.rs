@@ -199,3 +199,15 @@ fn known_issue_a_file_of_messages_that_is_emptied_loses_them() {
     fs::write(path, []).unwrap();
     assert_eq!(Start::on(folder.path()).take(0), [7], "both copies were in that file");
 }
+
+#[test]
+fn a_revoked_gauge_is_absent_from_its_start() {
+    let folder = folder();
+    let mut start = Start::on(folder.path());
+    start.receive(&["a"], 7, 1);
+    let is_absent = |is_revoked| {
+        start.mailboxes[0].note_revoked(is_revoked);
+        start.mailboxes[0].is_absent(Duration::MAX)
+    };
+    assert_eq!([true, false].map(is_absent), [true, false]);
+}

@@ -229,12 +229,14 @@ impl Known {
 }
 
 impl State {
-    /// A correction that is taken back looks like an old download. If it is the gauge's newest word, a gap puts it in doubt.
+    /// A correction that is taken back looks like an old download, and a logger's new datum may look like a new `offset`.
+    /// If either is the gauge's newest word, a gap puts it in doubt.
     pub(super) fn doubt_correction(&mut self, known: &Known, mirror: &Mirror) -> Option<Notice> {
-        let (&(time_ms, _), &value) = known.taken_back.last_key_value()?;
-        if self.hot.dated.is_some_and(|all| all.last == time_ms) {
+        let mut unsure = known.taken_back.keys().chain(&known.unnoted.repeats);
+        if unsure.any(|it| self.hot.dated.is_some_and(|all| all.last == it.0)) {
             self.end_in_gap(mirror);
         }
+        let (&(time_ms, _), &value) = known.taken_back.last_key_value()?;
         Some(Notice::TakenBack(value, Sample { time_ms, measurements: Vec::new() }.time()))
     }
 }

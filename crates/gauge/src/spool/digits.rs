@@ -3,9 +3,10 @@
 //! So the spool keeps each conversion that it has had. A value that differs from the stored one for its time is turned back
 //! into the logger's digits, and is a repeat if an earlier conversion makes the stored value of them.
 //!
-//! Spools before version 4 noted no conversions. Their rows are known again if one change of conversion explains three that
-//! follow each other. A correction stands out among rows that agree, and fewer than three may be either. Rows that
-//! have come again and agreed were stored under a noted conversion, so whatever changes them later is a correction.
+//! Spools before version 4 noted no conversions. Their rows are known again if a change of what is declared explains three
+//! that follow each other: with no `offset`, a shift is the logger's correction. A correction stands out among rows that
+//! agree, and fewer than three may be either. Rows that have come again and agreed were stored under a noted conversion, so
+//! whatever changes them later is a correction.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -76,10 +77,13 @@ impl Digits {
         for (kind, rows) in kinds {
             let differ = |rows: &[(u64, (f64, f64))]| rows.iter().all(|(_, (old, new))| old != new);
             let keys = |rows: &[(u64, (f64, f64))]| Vec::from_iter(rows.iter().map(|it| (it.0, kind)));
-            if rows.len() < 3 && differ(&rows) {
+            let each = self.conversions.iter().map(|it| it.shifts_and_scales(kind));
+            let changes = each.fold((false, false), |all, it| (all.0 || it.0, all.1 || it.1));
+            if rows.len() < 3 && differ(&rows) && changes != (false, false) {
                 judged.unsure.extend(keys(&rows));
             }
-            let is_converted = |it: &&[_]| differ(it) && Conversion::explains([0, 1, 2].map(|at| it[at].1));
+            let is_converted =
+                |it: &&[_]| differ(it) && Conversion::explains([0, 1, 2].map(|at| it[at].1), changes);
             judged.repeats.extend(rows.windows(3).filter(is_converted).flat_map(keys));
             let agree = |rows: &&[(u64, (f64, f64))]| rows.iter().all(|(_, (old, new))| old == new);
             judged.agreed.extend(rows.windows(3).filter(agree).flat_map(keys));

@@ -22,6 +22,8 @@ use crate::delivery::Rows;
 const KNOWN: (usize, usize) = (32, 1024);
 /// After so many readings of an input without a known one, the others give their room in the head back.
 const IDLE_MAX: u8 = 16;
+/// The most lines of a footer.
+const FOOTER_MAX: usize = 32;
 /// A logger's dates run no faster than so many times the gauge's clock. Those of an export run far faster.
 const PACE_MAX: u64 = 4;
 
@@ -38,6 +40,10 @@ pub(super) struct Doubt {
     /// How many of those digests, from the oldest on, may yet stand for a line of the file that is being read. Each stands for
     /// one, and none for a line that is added behind the file's new rows.
     unmatched: u16,
+    /// The digests of the lines that every file so far has had behind its last row.
+    footer: Option<Vec<u32>>,
+    /// Those behind the last row of the file that is being read, if that row is new.
+    behind_new: Option<Vec<u32>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,8 +89,13 @@ impl Doubt {
     /// Takes the beginning of a message.
     pub(super) fn enter(&mut self, rows: &Rows) {
         if rows.begins_file {
-            self.unmatched = self.known.len() as u16;
+            (self.unmatched, self.behind_new) = (self.known.len() as u16, None);
         }
+    }
+
+    /// Takes a row, before it is stored.
+    pub(super) fn note_row(&mut self, is_new: bool, scene: &Scene) {
+        self.behind_new = (is_new && scene.is_of_file).then(Vec::new);
     }
 
     /// Takes a refused record and its date, behind rows that are dated up to `stored_ms`. It tells whether that needs a gap.
@@ -103,6 +114,8 @@ impl Doubt {
                 self.known.push_back(digest);
                 self.unmatched -= 1;
             }
+            let lines = self.behind_new.iter_mut().filter(|it| date_ms.is_none() && it.len() < FOOTER_MAX);
+            lines.for_each(|it| it.push(digest));
             if unmatched.is_some() || place.is_some() && (date_ms.is_some() || scene.ends_input) {
                 self.idle = 0;
                 return false;
@@ -111,6 +124,15 @@ impl Doubt {
             self.keep_known(KNOWN.1);
         }
         self.begin(refusal.kind, date_ms.filter(|_| refusal.is_own && date_ms >= stored_ms), scene)
+    }
+
+    /// A line behind a file's last row is as new as that, whatever its bytes, unless it is the files' footer. It tells whether
+    /// such a line needs a gap.
+    pub(super) fn ends_in_new_line(&mut self, rows: &Rows, scene: &Scene) -> bool {
+        let Some(last) = self.behind_new.take_if(|_| rows.to_come == 0) else { return false };
+        let footer = self.footer.get_or_insert_with(|| last.clone());
+        footer.retain(|it| last.contains(it));
+        last.iter().any(|it| !footer.contains(it)) && !self.is_open() && self.begin(None, None, scene)
     }
 
     fn keep_known(&mut self, count: usize) {

@@ -1,7 +1,7 @@
-//! A spool that takes the place of a lost one, and is given rows that the log may have already.
+//! A spool that takes the place of a lost one or is an old copy, and is given rows that the log may have already.
 //!
 //! They are [set back](super::later), so that nothing waits for them, and are [looked for](crate::look_up) in the log before
-//! they get numbers. Those that it has are only remembered.
+//! they get numbers. Those that it has are only remembered. While it cannot be read they wait, since silence is no answer.
 
 use std::collections::HashSet;
 use std::io;
@@ -34,14 +34,13 @@ impl Logged {
 impl Spool {
     /// The dates of the rows that are to be looked for.
     pub(crate) fn dates_to_look_up(&self) -> Option<RangeInclusive<u64>> {
-        let hot = &self.state.hot;
-        Some(hot.dated?.first..=hot.inherited_ms?).filter(|_| hot.may_be_logged)
+        self.state.hot.may_be_logged.map(|span| span.first..=span.last)
     }
 
-    /// Lets go of those of them that are `logged`, and tells how many. If the log cannot be read, that is none.
+    /// Lets go of those of them that are `logged`, and tells how many. If the log may not be read, that is none.
     pub(crate) fn pass_over(&mut self, logged: &Logged) -> io::Result<u64> {
         let mut next = self.state.clone();
-        next.hot.may_be_logged = false;
+        next.hot.may_be_logged = None;
         for Part { rows, .. } in std::mem::take(&mut next.hot.later.parts) {
             for (at, row) in self.state.rows_within(&self.mirror, rows) {
                 let reading = row.map(|row| self.state.reading(0, row.0.sample));
@@ -56,22 +55,29 @@ impl Spool {
         self.commit(next, 0).map(|()| count)
     }
 
-    /// The end of the waiting rows that the lost spool has likely had: the log's last reading is the last of them. A long
-    /// file may have that among its rows to come.
-    pub(super) fn end_of_inherited(&self, state: &State, has_later_rows: bool) -> u64 {
+    /// The end of the waiting rows that another spool has likely had: the log's last reading is the last of them, or the
+    /// first if the newest row comes first. A long file may have that among its rows to come.
+    pub(super) fn end_of_inherited(&self, state: &mut State, has_later_rows: bool) -> u64 {
         let (hot, rows) = (&state.hot, state.hot.queue.unnumbered.clone());
-        let Some(last_ms) = hot.inherited_ms.filter(|&it| it < u64::MAX) else { return 0 };
-        if has_later_rows && hot.dated.is_some_and(|all| all.last < last_ms) {
+        let Some(last_ms) = hot.inherited.last_ms.filter(|&it| it < u64::MAX) else { return 0 };
+        if hot.inherited.all_ms.is_some() || has_later_rows && hot.dated.is_some_and(|all| all.last < last_ms)
+        {
             return rows.end;
         }
         let is_within =
             |leaf: &&Leaf| leaf.rows.end > rows.start && leaf.dated.is_some_and(|it| it.contains(last_ms));
         let pages = state.cold.leaves.iter().filter(is_within).map(|leaf| leaf.rows.clone());
-        let all = pages
-            .chain(std::iter::once(state.tail_start()..rows.end))
-            .flat_map(|it| state.rows_within(&self.mirror, it));
-        let mut same = all.filter(|(_, row)| row.as_ref().and_then(|row| row.date()) == Some(last_ms));
-        same.next().map_or(0, |(at, _)| at + 1)
+        let dates =
+            |rows| state.rows_within(&self.mirror, rows).filter_map(|(at, row)| Some((at, row?.date()?)));
+        let all = pages.chain(std::iter::once(state.tail_start()..rows.end)).flat_map(dates);
+        let Some((at, _)) = { all }.find(|&(at, date)| date == last_ms && at >= rows.start) else { return 0 };
+        // A clock that is reset falls only once.
+        let near = Vec::from_iter(dates(at.saturating_sub(1).max(rows.start)..rows.end).take(3));
+        if near.len() == 3 && near.is_sorted_by(|one, next| one.1 > next.1) {
+            state.hot.inherited.all_ms = Some(last_ms);
+            return rows.end;
+        }
+        at + 1
     }
 }
 

@@ -14,15 +14,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewatch_proof::Entry;
-
 use super::credit::{Cost, Moment};
 use super::page::PAGE_BYTES;
 use super::queue::{Later, Part, Queue, Run};
-use super::rows::Stored;
-use super::state::{Hot, State};
+use super::rows::{Span, Stored};
+use super::state::{Hot, Inherited, State};
 use super::{SLACK_PAGES, Spool, is_full};
 use crate::delivery::{Delivery, Rows};
+use crate::last::Last;
 use crate::{BadInput, Notice};
 
 /// A row that is dated within this time of the gauge's clock, or later, is never old.
@@ -46,6 +45,8 @@ pub(super) struct Pace {
     to_come: u64,
     is_rising: bool,
     is_importing: bool,
+    /// Whether the rows since the start were all that their input had.
+    has_rested: bool,
     /// Whether rows have been set back since the start, and whether the operator has been told of any that were live.
     has_set_back: bool,
     has_told: bool,
@@ -84,6 +85,7 @@ impl Default for Pace {
             to_come: 0,
             is_rising: false,
             is_importing: false,
+            has_rested: false,
             has_set_back: false,
             has_told: false,
         }
@@ -100,7 +102,7 @@ impl Spool {
         let (hot, pace) = (&self.state.hot, &self.pace);
         let rows = hot.later.count();
         let expected = rows + if pace.is_importing || pace.is_rising { pace.to_come } else { 0 };
-        let time = pace.cost.filter(|_| rows > 0 && !hot.may_be_logged).map(|cost| {
+        let time = pace.cost.filter(|_| rows > 0 && hot.may_be_logged.is_none()).map(|cost| {
             let (mut credit, now) = (hot.credit.clone(), (pace.clock)());
             credit.wake(cost, now);
             credit.time_for(expected, cost, now)
@@ -111,7 +113,7 @@ impl Spool {
             time,
             has_new: pace.has_set_back,
             has_unstated: hot.later.has_unstated,
-            may_be_logged: hot.may_be_logged,
+            may_be_logged: hot.may_be_logged.is_some(),
         }
     }
 
@@ -132,6 +134,8 @@ impl Spool {
         let newest = self.state.hot.dated.map(|all| all.last);
         let is_rising = dates().next() < dates().next_back() && dates().next_back() > newest;
         self.pace.is_importing = last.are_imported;
+        self.pace.has_rested =
+            last.to_come == 0 && (self.pace.has_rested || self.pace.to_come > 0 || !last.rows.is_empty());
         (self.pace.to_come, self.pace.is_rising) = (last.to_come, is_rising && !last.are_imported);
     }
 
@@ -148,7 +152,7 @@ impl Spool {
         let all = queue.waiting() + self.pace.to_come;
         let inherited = self.end_of_inherited(next, self.pace.is_rising && self.pace.to_come > 0);
         let is_short = all <= self.spare(next, now) && next.hot.later.count() == 0;
-        let is_inherited = inherited > next.hot.queue.unnumbered.start;
+        let is_inherited = inherited > next.hot.queue.unnumbered.start || next.hot.inherited.all_ms.is_some();
         let cut = (!is_short || is_inherited).then(|| self.cut(next, now, inherited));
         loop {
             let wanted = limit.map_or(PACKED_MAX, |it| it.saturating_sub(next.hot.queue.numbered_count()));
@@ -159,8 +163,11 @@ impl Spool {
                 self.pace.cost.inspect(|&cost| next.hot.credit.spend_live(count, cost, now));
             }
             if count == 0 || count < live || live == wanted {
-                return;
+                break;
             }
+        }
+        if self.pace.has_rested && next.hot.queue.unnumbered.is_empty() {
+            next.hot.inherited.all_ms = None;
         }
     }
 
@@ -217,14 +224,15 @@ impl Spool {
     fn set_back(&self, next: &mut State, cut: Cut, wanted: u64) -> u64 {
         let (before, mut live) = (next.clone(), 0);
         for (at, row) in before.rows_within(&self.mirror, before.hot.queue.unnumbered.clone()) {
-            let Hot { queue, later, first_steps, inherited_ms, may_be_logged, .. } = &mut next.hot;
+            let Hot { queue, later, first_steps, inherited, may_be_logged, .. } = &mut next.hot;
             let is_import = row.as_ref().is_some_and(Stored::is_import);
             let date = row.as_ref().and_then(Stored::date);
             let is_early = date.is_some_and(|date| date < cut.time_ms);
-            let is_inherited = date.is_some() && date <= *inherited_ms;
+            let is_inherited = date.is_some() && date <= inherited.last_ms;
             // The rules lack nothing by these.
             let is_no_news = is_import || is_inherited && at < cut.inherited;
             let is_old = is_no_news
+                || date.is_some() && date <= inherited.all_ms
                 || at < cut.row && is_early && !first_steps.contains(&at)
                 || at < cut.row && later.has_gap && live == 0 && row == Some(Stored::GAP);
             if is_old && live > 0 || live >= wanted {
@@ -238,7 +246,7 @@ impl Spool {
                 later.has_gap = true;
             }
             later.has_unstated = later.has_unstated && !later.parts.is_empty() || !self.pace.is_importing;
-            *may_be_logged |= is_inherited;
+            *may_be_logged = Span::widen(*may_be_logged, date.filter(|_| is_inherited));
             later.add(at);
             queue.unnumbered.start += 1;
         }
@@ -265,7 +273,7 @@ impl Spool {
             || queue.last.is_none()
             || !queue.unnumbered.is_empty()
             || self.pace.batch.is_some()
-            || self.state.hot.may_be_logged
+            || self.state.hot.may_be_logged.is_some()
         {
             return Ok(());
         }
@@ -372,15 +380,14 @@ impl Spool {
     }
 
     /// Takes the log's last entry at a start, if the spool has not signed it.
-    pub(super) fn note_foreign(&mut self, last: Option<&Entry>, is_new: bool) {
+    pub(super) fn note_foreign(&mut self, last: Option<&Last>, is_new: bool) {
         let (credit, now) = (&mut self.state.hot.credit, (self.pace.clock)());
-        if let Some(last) = last.filter(|_| is_new) {
-            let live = last.readings().last().filter(|it| !it.is_import()).map(|it| it.time_ms);
-            self.state.hot.inherited_ms =
-                live.filter(|&date| date <= now.date_ms() + PRESENT_MS).or(Some(u64::MAX));
+        if let Some(Last { read_ms, dropped_ms, .. }) = last {
+            let last_ms = read_ms.filter(|&date| date <= now.date_ms() + PRESENT_MS).or(Some(u64::MAX));
+            self.state.hot.inherited = Inherited { last_ms, all_ms: *dropped_ms };
         }
         match (last, self.pace.cost) {
-            (Some(last), Some(cost)) => credit.meet(last, is_new, cost, now),
+            (Some(last), Some(cost)) => credit.meet(&last.entry, is_new, cost, now),
             (None, Some(_)) if is_new && self.state.hot.queue.logged == 0 => credit.begin(now),
             _ => {}
         }

@@ -35,6 +35,19 @@ struct Turns {
     failed_at: Option<Instant>,
 }
 
+impl Turns {
+    /// The last resort: a gauge that cannot catch up loses its oldest rows, so that one which keeps up loses no flood.
+    fn confine_laggard(&self) -> u32 {
+        let spools = Vec::from_iter(self.spools.iter().filter_map(Weak::upgrade));
+        // One that is at work may be the one that asks.
+        let lag = |spool: &Arc<Mutex<Spool>>| spool.try_lock().map_or(0, |it| it.rows_beyond_allowance());
+        let lags = Vec::from_iter(spools.iter().map(|spool| (lag(spool), spool)));
+        let worst =
+            lags.iter().max_by_key(|it| it.0).filter(|it| it.0 > 0 && lags.iter().any(|it| it.0 == 0));
+        worst.and_then(|(_, spool)| Some(spool.try_lock()?.drop_oldest())).unwrap_or(0)
+    }
+}
+
 impl Neighbours {
     /// Those of the disk that has this folder, or would have it.
     pub(crate) fn at(folder: &Path) -> Arc<Self> {
@@ -95,6 +108,9 @@ impl Neighbours {
             }
         }
         turns.failed_at = (freed == 0).then(Instant::now);
+        if freed == 0 {
+            freed = turns.confine_laggard();
+        }
         self.successes.fetch_add(u64::from(freed > 0), Ordering::Relaxed);
         freed > 0
     }

@@ -1,10 +1,17 @@
 //! How much of the disk the memory of logged rows may take, and how it gives way to rows that wait.
 
 use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
+use super::queue::Part;
 use super::state::State;
 use super::{SLACK_PAGES, Spool, dated, is_full};
+use crate::{BadInput, Notice};
 
+/// A gauge has no hope of catching up in time for a full disk if so many old rows take its allowance so long.
+const LAG_MAX: (u64, Duration) = (4_096, Duration::from_secs(3_600));
 /// The most pages that are forgotten for a neighbour at a time, since the spool's own gauge waits meanwhile.
 const GIVEN_PAGES_MAX: usize = 256;
 /// So many pages beyond its share are forgotten whenever a spool writes a page of new rows.
@@ -30,6 +37,37 @@ impl Spool {
         });
         self.mirror.ceiling = None;
         cut.max(used.saturating_sub(self.mirror.used()))
+    }
+
+    /// How many rows of a live input are set back, if those are many and take long.
+    pub(super) fn rows_beyond_allowance(&self) -> u64 {
+        let old = self.old();
+        let is_large = old.rows >= LAG_MAX.0 && old.time.is_some_and(|time| time > LAG_MAX.1);
+        if old.has_unstated && is_large { old.rows } else { 0 }
+    }
+
+    /// Loses a quarter of them, for which the log has a gap already. It tells about how many pages that were.
+    pub(super) fn drop_oldest(&mut self) -> u32 {
+        let (mut next, count) = (self.state.clone(), self.state.hot.later.count().div_ceil(4));
+        let mut left = count;
+        while let Some(Part { from, rows }) = next.hot.later.parts.pop_front_if(|_| left > 0) {
+            let end = rows.end.min(rows.start + left);
+            left -= end - rows.start;
+            // They are not logged, so they are not remembered either.
+            let is_lost = |own: &Range<u64>| !own.is_empty() && rows.start <= own.start && own.end <= end;
+            Arc::make_mut(&mut next.cold).leaves.retain(|leaf| !is_lost(&leaf.rows));
+            if end < rows.end {
+                next.hot.later.parts.push_front(Part { from: from.max(end), rows: end..rows.end });
+            }
+        }
+        let used = self.mirror.used();
+        if let Err(error) = self.commit(next, 0) {
+            self.mirror.failure = (!is_full(&error)).then(|| error.to_string());
+            return 0;
+        }
+        self.notices
+            .push(Notice::Skipped { place: format!("{count} old rows"), why: BadInput::BeyondAllowance });
+        used.saturating_sub(self.mirror.used()).max(self.give_way())
     }
 
     fn forget_and_shrink(&mut self) -> io::Result<u32> {

@@ -12,6 +12,7 @@ use super::state::State;
 use super::take::refuse;
 use crate::decode::{BadInput, Row, Sample};
 use crate::delivery::{Delivery, Message, Progress, Rows};
+use crate::last::Last;
 use crate::{Notice, digest};
 
 const HAS_NO_TOTAL: Notice =
@@ -25,11 +26,11 @@ static MARK: LazyLock<u64> = LazyLock::new(|| digest(&[b"a stale total"]));
 
 impl Spool {
     /// Takes the sensor's `last` entry at a start. It tells whether the spool is old, and has not given that number.
-    pub(crate) fn meet_log(&mut self, last: Option<&Entry>) -> io::Result<bool> {
-        let (number, given) = (last.map_or(0, Entry::number), self.state.hot.queue.last);
+    pub(crate) fn meet_log(&mut self, last: Option<&Last>) -> io::Result<bool> {
+        let (number, given) = (last.map_or(0, Last::number), self.state.hot.queue.last);
         let foreign = last.filter(|_| Some(number) > given);
         self.note_foreign(foreign, given.is_none());
-        match foreign.filter(|_| self.rain.is_counter) {
+        match foreign.map(|it| &it.entry).filter(|_| self.rain.is_counter) {
             Some(_) if given.is_none() => {
                 self.state.push_gap();
                 self.notices.push(HAS_NO_TOTAL);

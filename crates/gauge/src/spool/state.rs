@@ -117,10 +117,9 @@ pub(super) struct Hot {
     pub(super) let_go: Forgotten,
     /// The times whose rain was in the steps of earlier counters.
     pub(super) counted: Vec<Span>,
-    /// The date up to which the log may have had rows when this spool was new, and whether any such are set back and have not
-    /// been [looked for](super::inherited).
-    pub(super) inherited_ms: Option<u64>,
-    pub(super) may_be_logged: bool,
+    pub(super) inherited: Inherited,
+    /// The dates of the rows that are set back, and have yet to be [looked for](super::inherited).
+    pub(super) may_be_logged: Option<Span>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -129,6 +128,15 @@ pub(super) struct Cold {
     pub(super) cursors: Vec<(u64, Vec<u8>)>,
     /// In the order of their rows.
     pub(super) leaves: Vec<Leaf>,
+}
+
+/// What the log held of others' rows when the spool last met any.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Inherited {
+    /// The date of its last reading, or `u64::MAX` if that is not known.
+    pub(super) last_ms: Option<u64>,
+    /// Until the input first comes to rest, all its rows up to this date may be logged, wherever they stand.
+    pub(super) all_ms: Option<u64>,
 }
 
 /// What is noted of [rows whose dates would mislead](super::misdated).

@@ -141,6 +141,7 @@ impl Spool {
                 Err(_) => {}
             }
             let (Ok(row), Some(verdict)) = (item, judged.verdict) else { continue };
+            next.hot.doubt.note_row(matches!(verdict, Verdict::New(_)) && !rows.are_imported, &scene);
             match verdict {
                 // An import raises no alert, so nothing is gained by signing it in doubt.
                 Verdict::New(Row { sample, doubt: Some(why), .. }) if rows.are_imported => {
@@ -161,6 +162,9 @@ impl Spool {
             self.doubt(next, refusal, Some(row.time_ms), &scene, batch);
         }
         if !rows.are_imported {
+            if next.hot.doubt.ends_in_new_line(rows, &scene) && next.end_in_gap(&self.mirror) {
+                batch.notices.push(MAY_HIDE_FLOOD);
+            }
             next.hot.doubt.pass(rows, &scene, batch.newest != newest);
         }
     }

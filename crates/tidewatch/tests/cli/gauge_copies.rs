@@ -1,5 +1,6 @@
 //! `tidewatch gauge` with rain, on a spool that is new or is an old copy.
 
+use crate::changes::{enact, pilot};
 use crate::gauges::{GAUGE, complaints, logged, restart_nodes, timed, timed_lines};
 use crate::harness::{Site, eventually};
 
@@ -64,7 +65,7 @@ fn an_old_copy_of_a_spool_signs_no_row_of_a_file_under_a_second_date() {
     }
     let readings = site.readings(4).into_iter().flat_map(|(_, entry)| Vec::from_iter(entry.readings()));
     let rows = readings.map(|it| format!("time={},{}", it.time_ms / 1_000, it.measurements[0]));
-    assert_eq!(Vec::from_iter(rows), [1, 2, 2, 3].map(timed));
+    assert_eq!(Vec::from_iter(rows), [1, 2, 3].map(timed));
 }
 
 #[test]
@@ -144,8 +145,7 @@ fn a_new_spool_logs_only_those_rows_of_its_file_that_the_log_lacks() {
 }
 
 #[test]
-#[should_panic(expected = "a row is logged twice")]
-fn known_issue_an_old_copy_of_a_spool_logs_a_files_later_rows_again() {
+fn an_old_copy_of_a_spool_logs_none_of_a_files_later_rows_again() {
     let site = Site::start();
     let give = |last: usize| {
         site.write("rows.csv", &timed_lines(1..=last));
@@ -156,4 +156,61 @@ fn known_issue_an_old_copy_of_a_spool_logs_a_files_later_rows_again() {
     give(2);
     site.shell("rm -r spool; mv copy spool");
     assert!(give(3) == 1, "a row is logged twice");
+}
+
+#[test]
+fn a_new_spool_logs_no_row_again_of_a_file_that_has_its_newest_first() {
+    let site = Site::start();
+    let give = |last: usize| {
+        site.shell("rm -rf spool");
+        site.write("rows.csv", &String::from_iter(timed_lines(1..=last).split_inclusive('\n').rev()));
+        site.run(&format!("{GAUGE} --file rows.csv"), "").lines().count()
+    };
+    assert_eq!([give(5), give(7), give(7)], [5, 2, 0]);
+}
+
+#[test]
+fn a_gauge_whose_key_is_revoked_takes_no_row() {
+    let site = pilot();
+    site.run(GAUGE, "level=1\n");
+    enact(&site, "revoke gauge-0");
+    assert!(site.fail(GAUGE, "level=2\n").contains("its key is revoked"));
+    assert!(site.run("backlog spool --json", "").contains("\"waiting\":0"));
+}
+
+#[test]
+fn a_new_spool_logs_no_row_again_though_the_log_ends_in_a_gap_or_an_import() {
+    let site = Site::start();
+    let give = |text: String| {
+        site.shell("rm -rf spool");
+        site.write("rows.csv", &text);
+        String::from_utf8_lossy(&site.output(&format!("{GAUGE} --file rows.csv"), "").stdout)
+            .matches("saved number")
+            .count()
+    };
+    assert_eq!(give(timed_lines(1..=3) + "ERR 12\n"), 3);
+    assert_eq!(give(timed_lines(1..=4)), 1);
+    site.write("old.csv", "time=1500000000,level=9\n");
+    site.run(&format!("{GAUGE} --file old.csv --import"), "");
+    assert_eq!(give(timed_lines(1..=5)), 1);
+}
+
+#[test]
+#[should_panic(expected = "a row is logged twice")]
+fn known_issue_an_old_copy_that_starts_with_its_link_down_logs_no_row_of_its_file_again() {
+    let mut site = Site::start();
+    let command = format!("{GAUGE} --file rows.csv");
+    site.write("rows.csv", &timed_lines(1..=1));
+    site.run(&command, "");
+    site.shell("cp -r spool copy");
+    site.run(GAUGE, "battery=12\n");
+    site.write("rows.csv", &timed_lines(1..=2));
+    site.run(&command, "");
+    site.shell("rm -r spool; mv copy spool");
+    site.nodes.fill_with(|| None);
+    let mut gauge = site.spawn(&command);
+    gauge.wait_for("waiting on disk");
+    restart_nodes(&mut site);
+    assert_eq!(gauge.exit_code(), Some(0));
+    assert!(!gauge.has_said("saved number 4"), "a row is logged twice");
 }

@@ -288,7 +288,8 @@ fn by_other_names(pass: &mut Pass<'_>, line: &str) -> bool {
 
     let mut values =
         columns.read.iter().filter_map(|column| Some((column.role.kind()?, column.cell(&names))));
-    if values.any(|(kind, name)| pass.declaration.is_missing(kind, name)) {
+    let has_value = |name: &str| name.split([':', '=']).skip(1).any(|it| number(it.trim()).is_some());
+    if values.any(|(kind, name)| pass.declaration.is_missing(kind, name) || is_declared && has_value(name)) {
         return false;
     }
     // A logger may print one word for a failed value. But if neither the owner nor a topic says what the rows hold,

@@ -32,3 +32,25 @@ fn known_issue_local_times_in_autumns_repeated_hour_are_signed() {
     assert!(!outcome.rows.is_empty(), "{outcome:?}");
     assert_eq!(outcome.rows.len(), times.len(), "the repeated hour is skipped");
 }
+
+#[test]
+#[should_panic(expected = "two halves are signed as one value")]
+fn known_issue_the_bytes_of_a_dead_writer_do_not_join_the_next_writers() {
+    let outcome = read("", ["4", "1.2\n"].concat());
+    assert!(!outcome.values().contains("41.2"), "two halves are signed as one value");
+}
+
+#[test]
+#[should_panic(expected = "a whole row is skipped")]
+fn known_issue_a_last_row_without_a_newline_is_signed() {
+    let decoded = Decoder::new(declared(""), &[]).decode_unended(Record::line(b"level=4.2", NOW_MS));
+    assert_eq!(decoded.rows.len(), 1, "a whole row is skipped");
+}
+
+#[test]
+#[should_panic(expected = "a true row is skipped")]
+fn known_issue_a_new_spool_on_a_gateway_whose_clock_is_over_a_year_behind_signs_true_rows() {
+    let row = format!("time={},level=4.2\n", NOW_MS / 1_000 + 400 * 86_400);
+    let decoded = Decoder::new(declared(""), &[]).decode(Record::line(row.as_bytes(), NOW_MS));
+    assert_eq!(decoded.rows.len(), 1, "a true row is skipped");
+}

@@ -173,19 +173,43 @@ fn a_bad_line_that_a_logger_adds_again_has_another_gap() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the second line passes for the first")]
-fn known_issue_a_bad_line_that_equals_one_of_another_download_has_a_gap() {
+/// What is stored of downloads that take each other's place.
+fn downloaded(texts: &[&str]) -> String {
     let mut rig = Rig::new();
-    for text in ["@1,1\nERR 12\n", "@2,2\n", "@3,3\nERR 12\n"] {
+    for text in texts {
         rig.write("rows", &format!("time,level\n{text}"));
         rig.read(false);
     }
-    assert_eq!(rig.heights(), "1 gap 2 3 gap", "the second line passes for the first");
+    rig.heights()
 }
 
 #[test]
-#[should_panic(expected = "a value is skipped with no gap")]
-fn known_issue_a_value_that_passes_for_the_header_of_an_empty_table_leaves_a_gap() {
-    assert_eq!(stored("", &["level=1", "level:4.0"]), "level=1 gap", "a value is skipped with no gap");
+fn a_bad_line_that_equals_one_of_another_download_has_a_gap_unless_all_end_in_it() {
+    assert_eq!(downloaded(&["@1,1\nERR 12\n", "@2,2\n", "@3,3\nERR 12\n"]), "1 gap 2 3 gap");
+    assert_eq!(downloaded(&["@1,1\n", "@2,2\nERR 12\n", "@3,3\nERR 12\n"]), "1 2 gap 3 gap");
+    assert_eq!(downloaded(&["@1,1\nEND 9\n", "@2,2\nEND 9\n", "@3,3\nEND 9\n"]), "1 gap 2 3");
+    let beside_a_footer =
+        ["@1,1\nEND 9\n", "@2,2\nERR 12\nEND 9\n", "@3,3\nERR 12\nEND 9\n", "@4,4\nEND 9\n"];
+    assert_eq!(downloaded(&beside_a_footer), "1 gap 2 gap 3 gap 4");
+}
+
+#[test]
+#[should_panic(expected = "the second line passes for a footer")]
+fn known_issue_a_bad_line_that_has_ended_every_download_has_a_gap() {
+    let stored = downloaded(&["@1,1\nERR 12\n", "@2,2\nERR 12\n"]);
+    assert_eq!(stored, "1 gap 2 gap", "the second line passes for a footer");
+}
+
+#[test]
+fn a_line_that_passes_for_a_header_or_has_no_digit_leaves_a_gap_and_a_prompt_does_not() {
+    for declaration in ["", "columns = 'level'"] {
+        for line in ["level:4.0", "OVERRANGE", "?\u{7}"] {
+            assert_eq!(stored(declaration, &["level=1", line]), "level=1 gap", "{declaration}: {line}");
+        }
+    }
+    for (line, expected) in
+        [("level:4.0,battery:12", "level=1 gap"), ("OVERRANGE", "level=1 gap"), (">", "level=1")]
+    {
+        assert_eq!(stored("columns = 'level,battery'", &["level=1", line]), expected, "{line}");
+    }
 }

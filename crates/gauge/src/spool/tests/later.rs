@@ -76,7 +76,7 @@ impl World {
         let last = self.log.iter().rev().find_map(|it| it.0.clone());
         let last = last.map(|it| Reading { number: self.log.len() as u64, ..it });
         self.spool
-            .meet_log(last.map(|it| Entry::new(&Payload::Reading(it), [0; 64]).unwrap()).as_ref())
+            .meet_log(last.map(|it| Entry::new(&Payload::Reading(it), [0; 64]).unwrap().into()).as_ref())
             .unwrap();
     }
 

@@ -46,12 +46,17 @@ fn times(spool: &mut Spool) -> Vec<u64> {
 fn no_row_is_logged_again_under_another_offset_scale_or_unit_and_each_correction_is() {
     for seed in 0..60 {
         let (disk, mut random) = (MemoryDisk::new(), StdRng::seed_from_u64(seed));
-        let mut logger = Vec::new();
+        let (mut logger, mut unnoted) = (Vec::new(), (false, false));
         for life in 0..6 {
             let (mut spool, before) = (open(&disk), logger.len());
-            let declaration: Declaration = CONVERSIONS.choose(&mut random).unwrap().parse().unwrap();
-            // Before version 4, none was noted.
+            // Before version 4, none was noted. The upgrade may add or change an offset or a scale, and removes none.
             let is_unnoted = seed % 2 == 0;
+            let keys = |it: &Declaration| it.conversion().shifts_and_scales(tidewatch_proof::Kind::LEVEL);
+            let mut drawn =
+                std::iter::repeat_with(|| CONVERSIONS.choose(&mut random).unwrap().parse().unwrap());
+            let removes_none = |(shifts, scales)| shifts >= unnoted.0 && scales >= unnoted.1;
+            let declaration: Declaration = drawn.find(|it| removes_none(keys(it))).unwrap();
+            unnoted = if life == 0 && is_unnoted { keys(&declaration) } else { (false, false) };
             if life > 0 || !is_unnoted {
                 spool.convert_by(declaration.conversion());
             }
@@ -187,7 +192,8 @@ fn known_issue_a_clock_that_is_reset_again_to_forgotten_dates_has_its_rows_refus
 
 #[test]
 fn rows_of_an_unnoted_conversion_that_have_agreed_once_take_any_correction() {
-    let (mut spool, declaration) = (open(&MemoryDisk::new()), Declaration::default());
+    let (mut spool, declaration) =
+        (open(&MemoryDisk::new()), "level.offset = 7".parse::<Declaration>().unwrap());
     let rows = [(1, 1), (2, 2), (3, 3)];
     download(&mut spool, &declaration, &rows);
     spool.convert_by(declaration.conversion());
@@ -196,12 +202,37 @@ fn rows_of_an_unnoted_conversion_that_have_agreed_once_take_any_correction() {
     assert_eq!(download(&mut spool, &declaration, &[(3, 9)]), [3]);
 }
 
-#[test]
-#[should_panic(expected = "the corrections pass for repeats")]
-fn known_issue_a_loggers_new_datum_corrects_the_rows_that_an_earlier_release_stored() {
-    let (mut spool, declaration) = (open(&MemoryDisk::new()), Declaration::default());
+/// The dates that are logged if rows of an earlier release come again with these digits.
+fn corrected_under(declaration: &str, rows: &[(u64, u32)]) -> Vec<u64> {
+    let (mut spool, declaration) = (open(&MemoryDisk::new()), declaration.parse::<Declaration>().unwrap());
     download(&mut spool, &declaration, &[(1, 1), (2, 2), (3, 3)]);
     spool.convert_by(declaration.conversion());
-    let corrected = download(&mut spool, &declaration, &[(1, 4), (2, 5), (3, 6)]);
+    download(&mut spool, &declaration, rows)
+}
+
+#[test]
+fn rows_of_an_earlier_release_take_each_correction_that_the_declaration_cannot_explain() {
+    let (shifted, doubled) = ([(1, 4), (2, 5), (3, 6)], [(1, 2), (2, 4), (3, 6)]);
+    for (declaration, rows) in
+        [("", shifted), ("", doubled), ("level.unit = 'cm'", shifted), ("level.offset = 7", doubled)]
+    {
+        assert_eq!(corrected_under(declaration, &rows), [1, 2, 3], "{declaration}");
+    }
+    assert_eq!(corrected_under("", &[(3, 9)]), [3]);
+}
+
+#[test]
+#[should_panic(expected = "the corrections pass for repeats")]
+fn known_issue_a_loggers_new_datum_under_an_offset_corrects_the_rows_that_an_earlier_release_stored() {
+    let corrected = corrected_under("level.offset = 7", &[(1, 4), (2, 5), (3, 6)]);
     assert_eq!(corrected, [1, 2, 3], "the corrections pass for repeats");
+}
+
+#[test]
+#[should_panic(expected = "old rows are signed again")]
+fn known_issue_an_offset_that_is_removed_at_the_upgrade_signs_no_row_again() {
+    let (mut spool, rows) = (open(&MemoryDisk::new()), [(1, 1), (2, 2), (3, 3)]);
+    download(&mut spool, &"level.offset = 7".parse().unwrap(), &rows);
+    spool.convert_by(Declaration::default().conversion());
+    assert!(download(&mut spool, &Declaration::default(), &rows).is_empty(), "old rows are signed again");
 }

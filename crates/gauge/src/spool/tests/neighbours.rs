@@ -105,3 +105,24 @@ fn known_issue_the_memory_of_another_processs_spool_does_not_give_way() {
     });
     assert!(all.with(1, |spool| take(spool, 0..5_000, true)).is_ok(), "logged rows keep the room");
 }
+
+#[test]
+fn a_gauge_that_never_catches_up_loses_its_oldest_rows_and_stops_no_other() {
+    let all = Shared::new(2, 2 << 20);
+    all.with(0, |spool| spool.allow(std::num::NonZeroU32::new(60)));
+    let fits = |spool: &mut Spool, at: i32| {
+        let held = take(spool, at..at + 500, true).and_then(|()| spool.hand_out(2048, false));
+        held.map(|all| all.iter().for_each(|held| spool.settle(held))).is_ok()
+    };
+    (0..).step_by(500).find(|&at| !all.with(0, |spool| fits(spool, at)));
+    let (old, began) = (all.with(0, |spool| spool.counts().old.rows), Instant::now());
+    for at in (0..10_000).step_by(100) {
+        while all.with(1, |spool| take(spool, at..at + 100, true)).is_err() {
+            assert!(began.elapsed().as_secs() < 60, "the neighbour finds no room behind {at} rows");
+            std::thread::yield_now();
+        }
+    }
+    assert!(all.with(1, drain).into_iter().eq(0..10_000));
+    let left = all.with(0, |spool| spool.counts().old.rows);
+    assert!((old / 4..old).contains(&left), "{left} of {old} rows are left");
+}

@@ -113,3 +113,25 @@ fn known_issue_a_correction_that_is_taken_back_gives_way_to_the_first_value() {
     let logged = restores::settled(&mut spool);
     assert!(logged[2..].iter().any(|it| it.ends_with("=5")), "the wrong value stays the last: {logged:?}");
 }
+
+#[test]
+#[should_panic(expected = "the new level passes for the old one")]
+fn known_issue_a_new_level_with_the_date_and_value_of_an_old_one_is_logged_or_leaves_a_gap() {
+    let mut spool = open(&MemoryDisk::new());
+    take(&mut spool, 5..7, true).unwrap();
+    drain(&mut spool);
+    take(&mut spool, 5..6, true).unwrap();
+    assert!(spool.counts().waiting > 0, "the new level passes for the old one");
+}
+
+#[test]
+#[should_panic(expected = "it is lost with no gap")]
+fn known_issue_a_new_row_of_a_forgotten_time_in_the_middle_of_a_file_is_logged_or_leaves_a_gap() {
+    let mut spool = forgetful(&MemoryDisk::new(), 0, 5_000);
+    let mut flood = row(5, 1, true);
+    flood.sample.measurements[0].value = 9_000;
+    let mut file = message([flood, row(4_999, 1, true)]);
+    file.rows.are_of_file = true;
+    give(&mut spool, file).unwrap();
+    assert!(spool.counts().waiting > 0, "it is lost with no gap");
+}

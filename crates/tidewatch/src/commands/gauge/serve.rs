@@ -227,7 +227,10 @@ impl Job {
             let opened = Gauge::open(reader, secret, &spool, move |notice| teller.tell(&notice), flush);
             opened.with_context(|| format!("cannot start on {}", spool.display()))
         };
-        let gauge = blocking(open).await?;
+        let opened = blocking(open).await;
+        self.settings
+            .note_revoked(opened.as_ref().is_err_and(|it| matches!(it.downcast_ref(), Some(Error::Revoked))));
+        let gauge = opened?;
         self.has_spool = true;
         if self.settings.pack {
             gauge.pack_backlogs();
