@@ -38,3 +38,14 @@ So the record's ranges are widened to what exists on Earth, and rules keep their
 
 It is read in parts, and keeps only each moment's ends and extremes, so a correction may not be among its points. Each part therefore names the dates that it replaces. It begins again when officers correct its span.
 A total of rain is asked of the series, since adding up parts would count a corrected row twice.
+
+## The cost
+
+`benchmarks/series.py` has a month of 50 gauges. These are three nodes' times in one run of development builds, on three cores of a busy machine.
+
+| `/v1/series` | Before | At first | With parts read in the log's order |
+|---|--:|--:|--:|
+| The mean of 15 minutes | 0.43 to 0.46 s | 0.54 to 0.55 s | 0.50 to 0.64 s |
+| The least of each minute | 0.85 to 0.97 s | 1.8 to 2.1 s | 1.02 to 1.08 s |
+
+We first blamed a division and a clone for each entry, and taking those out gained nothing that showed. The cause was that a table's third window read its parts out of order, so readings passed for late ones and were counted again. That had cost only means and sums before, and the benchmark has neither at that step.

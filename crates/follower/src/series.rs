@@ -264,7 +264,10 @@ impl Grid {
             recount.share += 1;
             let (seen, is_left) = (std::mem::take(&mut recount.seen), recount.share < recount.shares);
             for (occasion, value, ()) in seen.standing() {
-                let cell = self.series.column(occasion.sensor).and_then(|it| self.cell(it, occasion.time_ms));
+                let cell = self
+                    .series
+                    .column(occasion.sensor)
+                    .and_then(|it| self.cell(it, self.series.row(occasion.time_ms)?));
                 self.count(cell.expect("it was taken for that cell"), value.to_f64());
             }
             return is_left;
@@ -287,18 +290,14 @@ impl Grid {
 
     /// Takes any entry, and tells `note` the row of each reading that the series has, whether or not it is among these.
     pub fn take(&mut self, entry: &Entry, mut note: impl FnMut(u64)) {
-        let series = self.series.clone();
-        let (Some(column), is_sum) = (series.column(entry.sensor()), series.asked.stat == Stat::Sum) else {
-            return;
-        };
-        let mut cell_of = |grid: &Self, time_ms| {
-            note(series.row(time_ms)?);
-            grid.cell(column, time_ms)
-        };
+        let Some(column) = self.series.column(entry.sensor()) else { return };
+        let mut cell_of =
+            |grid: &Self, time_ms| grid.cell(column, grid.series.row(time_ms).inspect(|row| note(*row))?);
         // To decode a reading costs as much as all else.
         if !entry.is_pack() && !entry.is_gap() && entry.time_ms().and_then(|ms| cell_of(self, ms)).is_none() {
             return;
         }
+        let (series, is_sum) = (self.series.clone(), self.series.asked.stat == Stat::Sum);
         for payload in entry.payloads() {
             match payload {
                 Payload::Gap(gap) if is_sum => self.gaps.take(column, gap.from, gap.to),
@@ -335,9 +334,8 @@ impl Grid {
         }
     }
 
-    fn cell(&self, column: usize, time_ms: u64) -> Option<usize> {
-        let row = self.series.row(time_ms).filter(|row| self.rows.contains(row))?;
-        Some((row - self.rows.start) as usize * self.series.width() + column)
+    fn cell(&self, column: usize, row: u64) -> Option<usize> {
+        self.rows.contains(&row).then(|| (row - self.rows.start) as usize * self.series.width() + column)
     }
 
     fn count(&mut self, cell: usize, value: f64) {

@@ -221,3 +221,11 @@ async fn known_issue_an_unsaved_alert_outlasts_a_full_disk_and_a_restart() {
     rig.live([], 60_000).await;
     assert_eq!(rig.taken(), ["unsaved"], "the unsaved alert is lost");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "out of order")]
+async fn known_issue_a_receiver_that_recovers_just_as_a_later_document_is_tried_gets_them_in_order() {
+    let rig = recovering(6);
+    rig.live((0..3).map(|count| ("a", 0, count)), 1_200_000).await;
+    assert!(rig.taken().is_sorted(), "out of order");
+}

@@ -4,6 +4,7 @@
 //! The first pass reads all that the span needs, and notes which rows each part of the log holds. Later windows read only
 //! their own parts. So memory does not grow with the span, and a log in the order of its dates is read twice at most.
 
+use std::cmp::Reverse;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -215,7 +216,8 @@ impl Table {
             None => Grid::new(self.series.clone(), self.row..end),
         };
         let mut unread: Vec<_> = self.parts.extract_if(.., |it| it.rows.start < end).collect();
-        unread.reverse();
+        // In any other order than the log's, readings would pass for late ones, and be counted again.
+        unread.sort_by_key(|it| Reverse((it.sensor.is_none(), it.sensor, it.indices.start)));
         grid = self.pass(grid, unread.clone(), true).await?;
         while grid.needs_pass(RECOUNT_VALUES) {
             grid = self.pass(grid, unread.clone(), false).await?;
