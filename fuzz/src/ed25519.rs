@@ -93,7 +93,7 @@ pub(crate) fn sums(bytes: &[u8]) -> bool {
         }
         total += EdwardsPoint::vartime_multiscalar_mul([weights], [point.unwrap_or_default()]);
     }
-    let mut sum = Sum { points, keys: keys.iter().map(|(weight, key)| (*weight, key)).collect() };
+    let mut sum = Sum { points, keys: keys.iter().map(|(weight, key)| (weight.to_bytes(), key)).collect() };
     for verdict in [are_points && total.is_small_order(), are_points] {
         for backend in Backend::available() {
             assert_eq!(backend.has_small_order(&sum), verdict, "{}", backend.name);

@@ -7,9 +7,10 @@ use curve25519_dalek::scalar::Scalar;
 /// The order of the group, lowest limb first.
 const ORDER: [u64; 4] = [0x5812_631a_5cf5_d3ed, 0x14de_f9de_a2f7_9cd6, 0, 1 << 60];
 
-/// What each of a total's upper four limbs counts for, modulo the order.
-static UPPER_UNITS: LazyLock<[Scalar; 4]> = LazyLock::new(|| {
-    std::array::from_fn(|at| std::iter::repeat_n(Scalar::from(1u128 << 64), 7 + at).product())
+/// What each of a total's upper seven limbs counts for, modulo the order.
+static UPPER_UNITS: LazyLock<[[u8; 32]; 7]> = LazyLock::new(|| {
+    let unit = |limb| std::iter::repeat_n(Scalar::from(1u128 << 64), limb).product::<Scalar>().to_bytes();
+    std::array::from_fn(|at| unit(4 + at))
 });
 
 /// Whether these bytes are a scalar's one proper encoding.
@@ -41,15 +42,37 @@ impl Total {
         }
     }
 
-    pub(crate) fn reduce(mut self) -> Scalar {
-        // The library takes 512 bits. Folding the upper limbs down leaves 449.
-        let upper: [u64; 4] = std::array::from_fn(|at| std::mem::take(&mut self.0[7 + at]));
-        for (limb, unit) in upper.into_iter().zip(&*UPPER_UNITS) {
-            self.add(limb.into(), unit.as_bytes());
+    /// A number below 2^254 that differs from it by a multiple of the order. A sum needs no less, and the library takes
+    /// five times as long to find the least.
+    pub(crate) fn reduce(self) -> [u8; 32] {
+        // Each unit is below 2^253, so this stays below 2^320.
+        let mut low = [self.0[0], self.0[1], self.0[2], self.0[3], 0];
+        for (&upper, unit) in self.0[4..].iter().zip(&*UPPER_UNITS) {
+            add_multiple(&mut low, upper, limbs(unit));
         }
-        let mut bytes = [0; 64];
-        bytes.copy_from_slice(self.0.map(u64::to_le_bytes)[..8].as_flattened());
-        Scalar::from_bytes_mod_order_wide(&bytes)
+        // The order is 2^252 + c. So what stands above 2^252 counts -c times, which comes to less than the order.
+        let (above, mut excess) = ([low[3] >> 60 | low[4] << 4, low[4] >> 60], [0; 4]);
+        for (at, above) in above.into_iter().enumerate() {
+            add_multiple(&mut excess[at..], above, ORDER[..2].iter().copied());
+        }
+        low[3] &= (1 << 60) - 1;
+        add_multiple(&mut low[..4], 1, ORDER.into_iter());
+        let (mut bytes, mut borrow) = ([0; 32], false);
+        for (bytes, (limb, excess)) in bytes.as_chunks_mut().0.iter_mut().zip(low.into_iter().zip(excess)) {
+            let difference;
+            (difference, borrow) = limb.borrowing_sub(excess, borrow);
+            *bytes = difference.to_le_bytes();
+        }
+        bytes
+    }
+}
+
+/// The result must fit `sum`.
+#[inline]
+fn add_multiple(sum: &mut [u64], factor: u64, mut number: impl Iterator<Item = u64>) {
+    let mut carry = 0;
+    for sum in sum {
+        (*sum, carry) = factor.carrying_mul_add(number.next().unwrap_or(0), carry, *sum);
     }
 }
 
@@ -61,6 +84,12 @@ fn limbs(bytes: &[u8]) -> impl DoubleEndedIterator<Item = u64> {
 mod tests {
     use super::*;
     use crate::signed;
+
+    fn value(total: Total) -> Scalar {
+        let bytes = total.reduce();
+        assert!(bytes[31] < 1 << 6, "{bytes:?} is not below 2^254");
+        Scalar::from_bytes_mod_order(bytes)
+    }
 
     #[test]
     fn the_same_encodings_are_proper_as_in_the_library() {
@@ -85,10 +114,19 @@ mod tests {
             let (mut repeated, term) =
                 (Total::ZERO, signed(weight, Scalar::from(weight.unsigned_abs())) * scalar);
             (0..100).for_each(|_| repeated.add(weight, number));
-            assert_eq!(repeated.reduce(), term * Scalar::from(100u8), "{weight} times {number:?}");
+            assert_eq!(value(repeated), term * Scalar::from(100u8), "{weight} times {number:?}");
             all.add(weight, scalar.as_bytes());
             expected += term;
         }
-        assert_eq!(all.reduce(), expected);
+        assert_eq!(value(all), expected);
+    }
+
+    #[test]
+    fn a_total_of_any_limbs_at_their_ends_is_reduced_as_the_library_does_it() {
+        for (ones, other) in (0..1 << 11).flat_map(|ones| [0, 1, 1 << 60].map(|other| (ones, other))) {
+            let limbs = std::array::from_fn(|at| if ones >> at & 1 == 1 { u64::MAX } else { other });
+            let join = |sum, &limb| sum * Scalar::from(1u128 << 64) + Scalar::from(limb);
+            assert_eq!(value(Total(limbs)), limbs.iter().rev().fold(Scalar::ZERO, join));
+        }
     }
 }

@@ -200,10 +200,23 @@ fn weights_with_a_run_of_ones_anywhere_are_added_up_exactly() {
                 let points = (0..count).map(|at| (short(at).cast_signed(), encodings[at]));
                 let sum = Sum {
                     points: points.chain([(last, total.compress().0)]).collect(),
-                    keys: (0..count).map(|at| (long(at), &keys[at])).collect(),
+                    keys: (0..count).map(|at| (long(at).to_bytes(), &keys[at])).collect(),
                 };
                 assert!(all_say(&sum, is_zero), "{count} runs of {run}");
             }
+        }
+    }
+}
+
+#[test]
+fn a_keys_weight_may_be_above_the_order() {
+    let point = EdwardsPoint::mul_base(&Scalar::from(7u8));
+    let key = Key::new((point + EIGHT_TORSION[1]).compress().0);
+    for (low, top) in [0, 0x55, 0xff].into_iter().flat_map(|low| (0..1 << 6).map(move |top| (low, top))) {
+        let weight = std::array::from_fn(|at| if at == 31 { top } else { low });
+        let total = (point * Scalar::from_bytes_mod_order(weight)).compress().0;
+        for (last, is_zero) in [(-1, true), (-2, weight == [0; 32])] {
+            assert!(all_say(&Sum { points: vec![(last, total)], keys: vec![(weight, &key)] }, is_zero));
         }
     }
 }
@@ -230,7 +243,7 @@ fn encodings_at_the_ends_of_the_field_are_decoded_as_the_library_does() {
             let keys = Vec::from_iter(
                 points.iter().map(|&(weight, it)| (-Scalar::from(weight as u8), Key::new(it))),
             );
-            let keys = keys.iter().map(|(weight, key)| (*weight, key)).collect();
+            let keys = keys.iter().map(|(weight, key)| (weight.to_bytes(), key)).collect();
             for sum in [Sum { points, keys: vec![] }, Sum { points: vec![], keys }] {
                 assert!(all_say(&sum, point.is_some()), "{encoding:?} in lane {lane}");
             }

@@ -30,6 +30,8 @@ pub struct Roster {
     pub(crate) vote_keys: Arc<VoteKeys>,
     node_keys: Vec<ed25519::Key>,
     sensor_keys: Vec<ed25519::Key>,
+    /// Whether each active writer is an officer. Every check asks, and the records are too large to stay in the cache.
+    are_officers: Vec<Option<bool>>,
 }
 
 impl Roster {
@@ -135,6 +137,7 @@ impl Roster {
             vote_keys: VoteKeys::new(bytes),
             node_keys: file.nodes.iter().map(|node| ed25519::Key::new(node.keys.key)).collect(),
             sensor_keys: file.sensors.iter().map(|sensor| ed25519::Key::new(sensor.key.0)).collect(),
+            are_officers: file.sensors.iter().map(|it| it.is_active().then_some(it.officer)).collect(),
             file,
         }
     }
@@ -351,8 +354,8 @@ impl Roster {
         // Each order costs a pairing, so copies are checked once.
         let others = BTreeSet::from_iter(entries.iter().filter(|entry| !entry.is_of_sensor()));
         let key = |entry: &Entry| {
-            let fits = self.sensor(entry.sensor())?.officer == entry.is_sheet();
-            self.sensor_key(entry.sensor()).filter(|_| fits)
+            let at = entry.sensor().index();
+            (*self.are_officers.get(at)? == Some(entry.is_sheet())).then(|| &self.sensor_keys[at])
         };
         self.check_signatures(of_sensors.map(|entry| (entry, key(entry)))) && others.into_iter().all(is_order)
     }
@@ -394,9 +397,15 @@ impl Roster {
         entries: impl Iterator<Item = (&'a Entry, Option<&'a ed25519::Key>)>,
     ) -> bool {
         let prefix = entry::message(&self.params.network, &[]);
-        let claims = entries
-            .map(|(entry, key)| Claim::of_parts(key?, [&prefix, entry.payload_bytes()], &entry.signature()));
-        claims.collect::<Option<_>>().is_some_and(ed25519::all_hold)
+        let mut claims = Vec::with_capacity(entries.size_hint().1.unwrap_or(0));
+        for (entry, key) in entries {
+            let message = [&prefix, entry.payload_bytes()];
+            match key.and_then(|key| Claim::of_parts(key, message, &entry.signature())) {
+                Some(claim) => claims.push(claim),
+                None => return false,
+            }
+        }
+        ed25519::all_hold(claims)
     }
 
     /// The key of an active sensor.

@@ -22,6 +22,8 @@ use crate::wire::bits::{Reader, Scale, Writer};
 use crate::wire::bytewise;
 
 const FIELDWISE: u32 = 1 << 31;
+/// A list's count is only a claim, so room is made for no more entries than this before they are read.
+const ROOM_MAX: usize = 2048;
 
 /// The layout of a reading, which `docs/formats.md` fixes for ever.
 const READING: u8 = 1;
@@ -81,11 +83,15 @@ impl Coding {
             count => {
                 let bytes = Vec::<u8>::deserialize_reader(reader)?;
                 let (mut last, mut bits) = (Last::new(), Reader::new(&bytes));
-                let entries: Option<_> = (FIELDWISE..count).map(|_| last.take(&mut bits, reader)).collect();
-                (Self::Fieldwise, entries.filter(|_| bits.is_finished()).ok_or(io::ErrorKind::InvalidData)?)
+                let mut entries =
+                    Vec::with_capacity(((count - FIELDWISE) as usize).min(bytes.len()).min(ROOM_MAX));
+                for _ in FIELDWISE..count {
+                    entries.push(last.take(&mut bits, reader).ok_or(io::ErrorKind::InvalidData)?);
+                }
+                (Self::Fieldwise, bits.is_finished().then_some(entries).ok_or(io::ErrorKind::InvalidData)?)
             }
         };
-        // It has grown by doubling, since the count is only a claim, and is held until its round is sealed.
+        // It may have grown by doubling, and is held until its round is sealed.
         entries.shrink_to_fit();
         Ok((coding, entries))
     }
