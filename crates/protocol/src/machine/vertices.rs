@@ -2,7 +2,6 @@
 
 use super::Machine;
 use crate::broadcast::batch::Finding;
-use crate::safety::wal::Record;
 use crate::wire::vertex::Vertex;
 
 impl Machine {
@@ -51,18 +50,18 @@ impl Machine {
     }
 
     pub(super) fn keep(&mut self, vertex: Vertex) {
-        self.cx.wal.record(vertex.header().slot.round, &Record::Vertex(vertex.clone()));
+        self.cx.wal.record_vertex(&vertex, self.broadcast.encoded_body(vertex.header()));
         self.cx.shares.add_data(vertex.header().entry_bytes.into());
         self.dag.add_vertex(vertex);
     }
 
     /// All nodes must agree on this, however far their logs reach. So even an entry that is sealed already is checked.
     fn begin_check(&mut self, vertices: Vec<Vertex>) {
-        let entries = vertices.iter().flat_map(|vertex| &vertex.body.entries);
-        let entries: Vec<_> = entries
-            .filter(|entry| !self.verified.contains(entry) && !self.mempool.holds(entry))
-            .cloned()
-            .collect();
+        let all = vertices.iter().flat_map(|vertex| &vertex.body.entries);
+        let mut entries = Vec::with_capacity(all.clone().count());
+        entries.extend(
+            all.filter(|entry| !self.verified.contains(entry) && !self.mempool.holds(entry)).cloned(),
+        );
         self.batch.await_verdict(vertices, self.cx.keys.begin_check(entries));
     }
 }

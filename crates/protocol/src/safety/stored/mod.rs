@@ -21,6 +21,8 @@ use crate::wire::encode;
 use crate::wire::vertex::{Body, Header, SignedHeader, Vertex};
 use crate::wire::vote::{Aggregate, Slot, Stage, Statement, Tick};
 
+const VERTEX: u8 = 1;
+
 #[derive(BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -31,7 +33,7 @@ enum Stored<'a> {
         lane: u8,
         choice: Option<Hash>,
     } = 0,
-    Vertex(StoredHeader, Cow<'a, Body>) = 1,
+    Vertex(StoredHeader, Cow<'a, Body>) = VERTEX,
     Certificate(StoredStatement, StoredVotes) = 2,
     /// The fence, unless the journal is lost.
     Memory(Option<u64>) = 3,
@@ -87,6 +89,13 @@ struct StoredVotes(Signers, [u8; 48]);
 impl Record {
     pub(crate) fn encode(&self) -> Vec<u8> {
         encode(&Stored::from(self))
+    }
+
+    /// The encoding of a [`Record::Vertex`], which ends with that of its body.
+    pub(crate) fn encode_vertex(vertex: &Vertex, body: Option<&[u8]>) -> Vec<u8> {
+        let body = body.map_or_else(|| Cow::Owned(encode(&vertex.body)), Cow::Borrowed);
+        debug_assert!(*body == encode(&vertex.body), "a body has only one encoding");
+        [&encode(&(VERTEX, StoredHeader::from(&vertex.signed))), &*body].concat()
     }
 
     /// The journal has checked these bytes against damage, so if they make no record, a later version wrote them.

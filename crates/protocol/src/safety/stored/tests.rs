@@ -37,6 +37,9 @@ fn a_vertex_ends_with_its_nonces_and_its_tick() {
     vertex.body.extras = Some(Extras { nonces: Some([7; 32]), time });
     *bytes.last_mut().unwrap() |= 2;
     let tick = [&[3][..], &8u64.to_le_bytes(), &5u64.to_le_bytes(), &[1, 0, 2], &[6; 48]].concat();
+    let body = encode(&vertex.body);
+    let others = [None, Some(&body[..])].map(|body| Record::encode_vertex(&vertex, body));
+    assert_eq!(others, [(); 2].map(|()| Record::Vertex(vertex.clone()).encode()));
     assert_eq!(Record::Vertex(vertex).encode(), [&bytes[..], &[1], &[7; 32], &[1], &tick].concat());
 }
 
