@@ -11,7 +11,6 @@
 //! versions, so that a node can tell a peer that runs another from a stranger who says so.
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidewatch_proof::{Directory, NodeId, NodePublic, NodeSecret, Params, Roster};
@@ -38,8 +37,8 @@ pub struct Links {
     /// Those of the first epoch.
     params: Params,
     directory: Arc<Directory>,
-    /// Each peer's number, after what it signs as.
-    senders: BTreeSet<(NodeId, NodeId)>,
+    /// Each peer's number, after what it signs as. They are sorted.
+    senders: Vec<(NodeId, NodeId)>,
     me: Name,
     version: u8,
     secret: NodeSecret,
@@ -88,7 +87,7 @@ impl Links {
         let mut links = Self {
             params: Params { seated_in: 1, ..roster.params() },
             directory: Arc::default(),
-            senders: BTreeSet::new(),
+            senders: Vec::new(),
             me: Name::of(directory, directory.find(&keys), &keys),
             version: VERSION,
             secret,
@@ -115,6 +114,7 @@ impl Links {
             .filter(|(name, _)| *name != self.me)
             .map(|(name, number)| (name.sender(), number))
             .collect();
+        self.senders.sort_unstable();
         self.directory = directory;
     }
 
@@ -143,7 +143,8 @@ impl Links {
                 if version == self.version { &keys.inward } else { &OneWay::new(keys.inward_root, version) };
             key.open(claimed, sealed, payload)
         };
-        let namesakes = self.senders.range((from, NodeId(0))..=(from, NodeId(u16::MAX)));
+        let namesakes = self.senders[self.senders.partition_point(|&(sender, _)| sender < from)..].iter();
+        let namesakes = namesakes.take_while(|&&(sender, _)| sender == from);
         let from = namesakes.map(|&(_, peer)| peer).find(has_tagged).ok_or(Rejected::Unauthentic)?;
         if version != self.version && !is_timeless(payload) {
             return Err(Rejected::OtherVersion(from, version));
@@ -214,6 +215,8 @@ fn version_and_sender(bytes: [u8; 2]) -> (u8, NodeId) {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use tidewatch_proof::{NodeRecord, Valley};
 
     use super::*;
