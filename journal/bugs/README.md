@@ -608,3 +608,5 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A follower that woke from a pause told a PLC `clear`](bug-woken-follower-told-a-plc-clear.md)
 - [Series, crests, the chart and Python disagreed on a span](bug-readers-disagreed-on-a-span.md)
 - [`evidence` could not prove one minute of 4,000 gauges](bug-evidence-of-many-gauges-was-too-large.md)
+- [One day's correction changed the next day's first row](bug-a-day-took-in-the-next-midnight.md)
+- [True rows of one second passed for corrections](bug-true-rows-passed-for-corrections.md)

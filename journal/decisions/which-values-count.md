@@ -27,6 +27,9 @@ By the log's clock nothing is replaced, since whoever asks so does not believe t
 | Empty every step between a gap's neighbours | A neighbour can be an import from years before |
 | **Empty only the neighbours' own steps, unless the period puts the lost row outside** | The steps between them have no rows anyway |
 
+A second reading found that this empties whole sums, which `48088cfe` gave: a level probe that failed in every other row cost its logger all sums of rain, and so did a hole that a later download had filled.
+We wrote an exception for a step that has one value for each of the roster's periods, and took it out before running it. A counter that is reset in the rain signs just such a step, with a gap to say that it is too low, so the exception would have turned an empty cell into a wrong one. Only a gap that names its kind can tell them apart.
+
 Gaps are noted in the first pass, and cost a second only if they can border on a reading of the table.
 
 ## Values that were declared true

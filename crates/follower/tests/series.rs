@@ -87,6 +87,14 @@ fn a_sum_that_lacks_a_row_is_not_given_as_whole() {
     assert_eq!(hourly(Kind::RAIN, Stat::Sum, &rows), ["5.0", ""]);
 }
 
+/// A counter that is reset in the rain signs the same entries, and its sum is too low.
+#[test]
+#[should_panic(expected = "a whole sum is left out")]
+fn known_issue_a_gap_for_a_bad_level_leaves_the_sum_of_rain() {
+    let rows = [(75, "rain=2"), (90, "rain=1"), (90, "gap"), (105, "rain=3"), (120, "rain=1")];
+    assert_eq!(hourly(Kind::RAIN, Stat::Sum, &rows)[0], "7.0", "a whole sum is left out");
+}
+
 #[test]
 fn a_corrected_row_counts_in_a_series_in_place_of_the_first() {
     let rows = [(75, "rain=20"), (90, "rain=1"), (75, "rain=2")];

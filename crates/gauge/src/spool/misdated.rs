@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tidewatch_proof::Kind;
+use tidewatch_proof::{Kind, Occasion};
 
 use super::rows::Stored;
 use super::state::State;
@@ -35,10 +35,12 @@ impl State {
 }
 
 /// Gives rain that came in one read a millisecond for each row. Under one date, it would pass for copies or corrections.
+/// So would any other value under a whole second.
 pub(super) fn spread(row: &mut Row, last_ms: &mut u64) {
     let has_rain = row.sample.measurements.iter().any(|it| it.kind == Kind::RAIN);
+    let needs_own = has_rain || Occasion::can_be_corrected(*last_ms);
     if last_ms.checked_sub(row.sample.time_ms).is_some_and(|ahead| ahead <= TOLERANCE_MS / 2) {
-        row.sample.time_ms = (*last_ms + u64::from(has_rain)).min(row.sample.time_ms + TOLERANCE_MS / 2);
+        row.sample.time_ms = (*last_ms + u64::from(needs_own)).min(row.sample.time_ms + TOLERANCE_MS / 2);
     }
     *last_ms = row.sample.time_ms;
 }

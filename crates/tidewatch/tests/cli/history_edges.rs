@@ -330,3 +330,27 @@ fn a_history_from_a_bare_date_until_the_same_covers_that_day() {
     ));
     assert!(proved.ends_with(",4.2\n") && served.ends_with(",4.2\n200"), "{proved}{served}");
 }
+
+#[test]
+fn a_whole_day_has_the_next_midnights_rain_in_a_table_and_not_its_level_in_a_history() {
+    let site = Site::start();
+    let rows = "time,level,rain\n2023-11-14T00:00:00Z,2,1\n2023-11-15T00:00:00Z,5,7\n";
+    site.run("gauge --key sensors/0.key --spool spool --declare rain.period=1d", rows);
+    let day = "history 0 --since 2023-11-14 --until 2023-11-14";
+    let history = site.run(day, "");
+    assert!(history.contains("readings 1") && history.contains("crest: level 2 m"), "{history}");
+    let table = site.run(&format!("{day} --step 1d --kind rain --stat sum"), "");
+    assert!(table.ends_with("\n2023-11-14T00:00:00.000Z,7.0\n"), "{table}");
+}
+
+#[test]
+fn a_history_names_a_value_above_its_crest_that_a_later_one_has_replaced() {
+    let site = Site::start();
+    crate::bookmarks::log_levels(
+        &site,
+        [(0, 5), (60, 3), (0, 2), (60, 1)].map(|it| (1_699_999_200 + it.0, it.1)),
+    );
+    let history = site.run("history 0 --since 2023-11-01 --crest", "");
+    assert!(history.contains("crest: level 2 m") && history.contains("no crest: level 5 m"), "{history}");
+    assert!(!site.run("history 0 --since 2023-11-01 --crest --clock log", "").contains("no crest"));
+}

@@ -35,6 +35,19 @@ fn rain_that_waits_over_a_kill_gets_no_date_that_earlier_rain_has() {
     assert!(dates.len() == 6 && dates.is_sorted_by(|one, next| one < next), "{dates:?}");
 }
 
+#[test]
+fn levels_that_arrive_together_on_a_whole_second_do_not_pass_for_corrections() {
+    let level = |value| {
+        let measurements = vec![Measurement { kind: Kind::LEVEL, exponent: 0, value }];
+        Row::new(Sample { time_ms: 36_000, measurements }, false)
+    };
+    let mut spool = open(&MemoryDisk::new());
+    give(&mut spool, message([1, 3, 2].map(level))).unwrap();
+    let date = |held| if let Held::Reading { sample, .. } = held { Some(sample.time_ms) } else { None };
+    let dates = Vec::from_iter(spool.hand_out(9, false).unwrap().into_iter().filter_map(date));
+    assert_eq!(dates, [36_000, 36_001, 36_001]);
+}
+
 /// The second gauge reads a row of its new pipe into the intake, and is killed before it has stored anything.
 #[test]
 fn the_gap_for_a_lost_pipe_goes_before_the_next_pipes_rows_though_their_gauge_is_killed_at_its_start() {

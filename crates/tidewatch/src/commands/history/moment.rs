@@ -55,13 +55,17 @@ impl Moment {
         time.with_context(|| format!("the clocks changed at {local}, so add its offset, such as +01:00"))
     }
 
-    /// A time of day is the first after `start`. A day that begins with `start` is taken whole.
+    /// Whether it is a bare date whose day begins with `start`, and so stands for all of that day.
+    pub(super) fn is_day_from(&self, start: &Zoned) -> bool {
+        matches!(*self, Self::Day(date) if start.datetime() == date.into())
+    }
+
+    /// A time of day is the first after `start`. A whole day ends in its last millisecond, since a span's end counts.
     pub(in crate::commands) fn first_after(&self, start: &Zoned, now: &Zoned) -> anyhow::Result<Zoned> {
-        let time = match *self {
-            Self::OfDay(time) => time,
-            Self::Day(date) if start.datetime() == date.into() => Time::midnight(),
-            _ => return self.last_by(now),
-        };
+        if self.is_day_from(start) {
+            return Ok(start.tomorrow()?.start_of_day()?.checked_sub(Duration::from_millis(1))?);
+        }
+        let Self::OfDay(time) = *self else { return self.last_by(now) };
         let date = if time > start.time() { start.date() } else { start.date().tomorrow()? };
         Self::Local(date.to_datetime(time)).last_by(now)
     }

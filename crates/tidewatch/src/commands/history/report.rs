@@ -106,8 +106,12 @@ impl Report {
             let (name, gaps) = (self.name(history), rows.len() - dated.len());
             lines.push(format!("{name}: readings {}, logged late {late}, gaps {gaps}", dated.len()));
             for Crest { measurement, time_ms, number, index } in self.crests(history) {
-                let (value, time) = (quantity(&measurement), time(time_ms));
-                lines.push(format!("  crest: {value} at {time} (number {number}, index {index})"));
+                let (value, at) = (quantity(&measurement), time(time_ms));
+                lines.push(format!("  crest: {value} at {at} (number {number}, index {index})"));
+                lines.extend(self.replaced_above(&rows, &measurement).map(|(higher, time_ms)| {
+                    let (value, at) = (quantity(&higher), time(time_ms));
+                    format!("  replaced by a later value for its date, and so no crest: {value} at {at}")
+                }));
             }
             lines.extend(self.uncounted(&rows));
             lines.extend(self.corrections_of(history).map(|(it, decision)| {
@@ -154,6 +158,19 @@ impl Report {
             );
         }
         lines.join("\n")
+    }
+
+    /// The highest value above a crest that a later one has replaced, and its date. It is the true crest if that was no
+    /// correction, but came from a clock that is coarse or was set back.
+    fn replaced_above(&self, rows: &[Row], crest: &Measurement) -> Option<(Measurement, u64)> {
+        let readings =
+            rows.iter().filter_map(|row| match row.raw.as_ref().unwrap_or(&row.logged).payload() {
+                Payload::Reading(raw) => Some(raw),
+                Payload::Gap(_) => None,
+            });
+        let values = readings.flat_map(|raw| Occasion::all(raw, &self.corrections));
+        let higher = values.filter(|(it, value)| it.kind == crest.kind && value.to_f64() > crest.to_f64());
+        higher.map(|(it, value)| (value, it.time_ms)).max_by(|a, b| a.0.to_f64().total_cmp(&b.0.to_f64()))
     }
 
     /// A gauge may have declared a failure code true, so none is kept from a crest in silence.

@@ -37,7 +37,11 @@ impl Steps {
         layout: Layout,
     ) -> anyhow::Result<()> {
         let TimeSpan { since_ms, until_ms, logged_by_ms, .. } = question.span()?;
-        let dates = since_ms..until_ms.unwrap_or_else(|| moment::unix_ms(&jiff::Zoned::now()));
+        let now = jiff::Zoned::now();
+        // A table's end does not count, so that of a whole day is the next midnight.
+        let start = question.since.last_by(&now)?;
+        let is_day = question.until.as_ref().is_some_and(|it| it.is_day_from(&start));
+        let dates = since_ms..until_ms.map_or(moment::unix_ms(&now), |ms| ms + u64::from(is_day));
         let (reader, sensors) = question.connect().await?;
         let is_rough = matches!(question.since, Moment::Ago(_));
         let book = if self.raw {
