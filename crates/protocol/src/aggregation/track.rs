@@ -4,6 +4,7 @@ use tidewatch_proof::{NodeId, VoteSignature};
 
 use super::tally::Tally;
 use crate::context::Context;
+use crate::peers::budget::Errand;
 use crate::peers::schedule::{Route, sample_size};
 use crate::peers::wariness::Check;
 use crate::tuning::*;
@@ -19,9 +20,13 @@ pub(super) struct Track {
     pub(super) vote: Option<VoteSignature>,
     attempts: usize,
     attempted_at: Time,
+    /// Whether one of its site's first aggregators has shown a sum with that vote in it.
+    is_carried: bool,
     /// As an aggregator: when the first vote came, and what it has sent on.
     first_vote_at: Option<Time>,
     sent: Option<Sent>,
+    /// The last sum, if it went to other sites as that of a first aggregator.
+    exported: Option<(Aggregate, Check)>,
     /// Whether there may be a better aggregate to send, and whether one is owed even if there is not.
     has_news: bool,
     owes_repeat: bool,
@@ -51,6 +56,21 @@ pub(super) fn is_thrifty(cx: &Context, statement: &Statement) -> bool {
         && !cx.peers.is_bare(cx.params.quorum())
 }
 
+/// Timeout votes may be cast in vain for a long time, and must not spend what the rounds need.
+fn errand(statement: &Statement) -> Errand {
+    match statement {
+        Statement::Slots { .. } | Statement::Seal(_) => Errand::Votes,
+        Statement::Timeout { .. } | Statement::Tick(_) => Errand::Gossip,
+    }
+}
+
+fn message_of(aggregate: Aggregate, check: Check) -> Message {
+    match check {
+        Check::Verified => Message::Aggregate(aggregate),
+        Check::Unverified => Message::UnverifiedAggregate(aggregate),
+    }
+}
+
 fn can_spare_a_fifth(cx: &Context) -> bool {
     cx.peers.voting() * 4 / 5 >= cx.params.quorum()
 }
@@ -64,8 +84,10 @@ impl Track {
             vote: None,
             attempts: 0,
             attempted_at: cx.now,
+            is_carried: false,
             first_vote_at: None,
             sent: None,
+            exported: None,
             has_news: false,
             owes_repeat: false,
         }
@@ -79,11 +101,15 @@ impl Track {
 
     pub(super) fn on_vote(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         from: NodeId,
         signature: VoteSignature,
     ) -> Result<(), Rejected> {
         if self.route.group_number(from) == self.route.group_number(cx.me) {
+            // The sum tells a voter which repeats itself that the delay lies abroad, so that it need not go there too.
+            if let Some((sum, check)) = self.exported.as_ref().filter(|it| it.0.signers.contains(from)) {
+                _ = cx.reply(from, [message_of(sum.clone(), *check)]);
+            }
             self.add_vote(cx.now, from, signature);
         } else if !cx.has_sites() {
             return Err(Rejected::Malformed);
@@ -109,6 +135,8 @@ impl Track {
         // An aggregate that claims a vote which this node has not cast is nothing to build on.
         if self.vote.is_some() || !aggregate.signers.contains(cx.me) {
             self.has_news |= group == self.route.group_number(cx.me);
+            self.is_carried |=
+                aggregate.signers.contains(cx.me) && self.first_aggregators(cx).contains(&from);
             self.tally.add_aggregate(group, from, aggregate, check);
         }
         Ok(())
@@ -144,8 +172,7 @@ impl Track {
             aggregators.truncate(sample_size(cx.params.nodes).div_ceil(2));
         }
         if cx.has_sites() && self.attempts == 0 {
-            let carriers = self.route.all_aggregators(cx.me).filter(|&peer| cx.is_carrier(peer));
-            aggregators = carriers.take(AGGREGATORS_OF_SITES).collect();
+            aggregators = self.first_aggregators(cx);
         }
         let is_one_level = self.route.is_one_group();
         if aggregators.contains(&cx.me) {
@@ -175,12 +202,28 @@ impl Track {
             cx.outbox.send_copy(aggregators.iter().copied(), &vote);
         }
         cx.outbox.send_all(aggregators, &vote);
-        if cx.has_sites() && (self.attempts >= STRAY_FROM_ATTEMPT || cx.peers.is_shunned_at_home()) {
+        if cx.has_sites() && self.strays(cx) {
             let further = self.route.further_roots(self.attempts).take(self.route.roots_each());
             cx.outbox.send_all(self.first_roots(cx).into_iter().chain(further), &vote);
         }
         (self.attempts, self.attempted_at) = (self.attempts + 1, cx.now);
         cx.after(self.patience(cx));
+    }
+
+    /// Whether this attempt also goes straight to root aggregators. A liar may show a sum and keep it, so even a vote that
+    /// seems to be carried does, ever more seldom.
+    fn strays(&self, cx: &Context) -> bool {
+        let (trusted, rest) = (self.attempts / TRUSTED_ATTEMPTS, self.attempts % TRUSTED_ATTEMPTS);
+        match self.is_carried {
+            true => rest == 0 && trusted.is_power_of_two(),
+            false => self.attempts >= STRAY_FROM_ATTEMPT || cx.peers.is_shunned_at_home(),
+        }
+    }
+
+    /// The aggregators at which a site's votes first meet.
+    fn first_aggregators(&self, cx: &Context) -> Vec<NodeId> {
+        let carriers = self.route.all_aggregators(cx.me).filter(|&peer| cx.is_carrier(peer));
+        carriers.take(AGGREGATORS_OF_SITES).collect()
     }
 
     /// The root aggregators at which a valley's sites first meet.
@@ -242,21 +285,25 @@ impl Track {
         // One or two late votes have probably reached a fellow that had all the rest.
         let is_worth_sharing = (attempt > 0 || self.is_short(cx, count)) && votes > shared + 2;
         let is_shared = self.route.is_one_group() || is_repeat || is_worth_sharing;
+        let is_first = cx.has_sites() && self.first_aggregators(cx).contains(&cx.me);
+        self.exported = is_first.then(|| (aggregate.clone(), check));
+        let (errand, message) = (errand(&aggregate.statement), message_of(aggregate, check));
         let mut peers = Vec::from_iter(self.route.fellows(cx.me).filter(|_| is_shared));
-        if !self.route.is_one_group() {
-            // Later attempts use a second sample of root aggregators, and their repeats go through all the others in
-            // turn.
-            match cx.has_sites() {
-                true => peers.extend(self.first_roots(cx)),
-                false => peers.extend(self.route.roots(0..1 + usize::from(attempt > 1))),
-            }
-            peers.extend(self.route.further_roots(attempt).filter(|_| is_repeat));
+        // Later attempts use a second sample of root aggregators, and their repeats go through all the others in turn.
+        let further = self.route.further_roots(attempt).filter(|_| is_repeat);
+        if cx.has_sites() {
+            // The first aggregators always reach two samples, since one may have no correct root.
+            let (free, crowd) = match is_first {
+                true => (2 * self.route.roots_each(), AGGREGATORS_OF_SITES),
+                false => (0, sample_size(cx.params.nodes)),
+            };
+            let mut roots = self.first_roots(cx).into_iter().chain(further);
+            peers.extend(roots.by_ref().take(free));
+            peers.extend(cx.affordable(errand, &message, crowd, roots));
+        } else if !self.route.is_one_group() {
+            peers.extend(self.route.roots(0..1 + usize::from(attempt > 1)).chain(further));
         }
         peers.retain(|&peer| attempt > 0 || cx.is_active(peer));
-        let message = match check {
-            Check::Verified => Message::Aggregate(aggregate),
-            Check::Unverified => Message::UnverifiedAggregate(aggregate),
-        };
         // A small group has few aggregators to make up for a lost sum.
         if cx.needs_the_unlucky() && self.is_small(cx) {
             cx.outbox.send_copy(peers.iter().copied(), &message);
@@ -369,6 +416,28 @@ mod tests {
             [&[1, 20, 20][..], &[20, 1, 20], &[20, 20, 1], &[1, 1, 1]].map(leaves),
             [true, false, false, false]
         );
+    }
+
+    /// The attempts, of 25, in which a vote leaves its site after this member of the site has shown a sum with that vote in it.
+    fn strays_after_sum_from(rank: usize) -> Vec<usize> {
+        let mut cx = node(40, 40);
+        cx.set_sites(Sites::numbered((0..40).map(|node| node / 20)).into());
+        let (mut track, signature) = (Track::new(&mut cx, &SEAL), VoteSignature([0; 48]));
+        track.vote = Some(signature);
+        let from = track.route.all_aggregators(cx.me).filter(|&it| it != cx.me).nth(rank).unwrap();
+        let sum = Aggregate { statement: SEAL, signers: Signers::of(40, [cx.me, from]), signature };
+        track.on_aggregate(&cx, from, sum, Check::Unverified).unwrap();
+        let leaves = |_: &usize| {
+            track.attempt(&mut cx, &SEAL, signature);
+            reached(&mut cx).into_iter().any(|peer| !cx.is_home(peer))
+        };
+        (0..25).filter(leaves).collect()
+    }
+
+    #[test]
+    fn a_vote_that_a_first_aggregator_carries_leaves_its_site_ever_more_seldom() {
+        assert_eq!(strays_after_sum_from(0), [6, 12, 24]);
+        assert_eq!(strays_after_sum_from(AGGREGATORS_OF_SITES), Vec::from_iter(2..25));
     }
 
     #[test]

@@ -93,7 +93,9 @@ impl WallClock {
             cx.outbox.send(peer, &Message::AskClock(secret.wrapping_add(cx.now.as_millis() as u64)));
             queue.extend((tries + 1 < COMPARE_TRIES).then_some((peer, tries + 1)));
             // Each peer gets time to answer before its next turn.
-            *ask_at = cx.after(COMPARE_PAUSE.max(cx.timers.retry() / (queue.len() as u32).max(1)));
+            let is_routine = self.offset.is_some() && !cx.is_home(peer);
+            let pause = COMPARE_PAUSE.div_f64(if is_routine { cx.routine_share_abroad() } else { 1.0 });
+            *ask_at = cx.after(pause.max(cx.timers.retry() / (queue.len() as u32).max(1)));
             return;
         }
         self.offset = agree(self.offset, answers.values().flatten(), cx.params.faults());
@@ -217,6 +219,22 @@ mod tests {
             let asked = run(&mut clock, host, |token| token);
             assert_eq!((clock.offset, asked > 0), (Some(expected), expected > 0), "{host:?}");
         }
+    }
+
+    #[test]
+    fn a_large_site_asks_other_sites_for_the_time_no_more_often_than_a_small_one() {
+        let [small, large] = [20, 100].map(|size| {
+            let (mut cx, mut sent) = (Context::first_of(1000, Time::ZERO), Vec::new());
+            cx.set_sites(tidewatch_proof::Sites::numbered((0..1000).map(|node| node / size)).into());
+            let mut clock = WallClock { offset: Some(0), compare_at: Some(cx.now), ..WallClock::default() };
+            while cx.now < Time::from_secs(60) {
+                cx.now += Time::from_millis(50);
+                clock.step(&mut cx);
+                cx.outbox.flush(cx.now, Time::ZERO, &mut cx.congestion, &mut sent);
+            }
+            usize::from(size) * sent.iter().filter(|(peer, _)| !cx.is_home(*peer)).count()
+        });
+        assert!(large > small / 2 && large <= small, "{small} and {large} questions");
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 pub(crate) mod absences;
 pub(crate) mod bottleneck;
+pub(crate) mod budget;
 pub(crate) mod congestion;
 pub(crate) mod inflow;
 pub(crate) mod outbox;

@@ -16,6 +16,9 @@ pub(crate) const RESTING_PROBE_PAUSE: Duration = Duration::from_secs(1);
 pub(crate) const PROBE_ROUNDS_MAX: Round = 32;
 pub(crate) const PROBE_CERTIFICATES_MAX: usize = 12;
 
+/// About what a probe and its reply take together, with their headers.
+pub(crate) const PROBE_BYTES: usize = 220;
+
 /// The peers on the panel, whose replies measure the round trip and the queue. Liars are seldom most of so many.
 pub(crate) const PANEL_MAX: usize = 15;
 

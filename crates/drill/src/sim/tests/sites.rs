@@ -21,6 +21,17 @@ fn four_times_the_nodes_in_the_same_sites_send_about_as_much_across() {
     assert!(many < few * 1.6, "{few} and {many} Mbit/s");
 }
 
+/// Every node took its slow peers for lost, and went to other sites with its votes, its requests and its probes.
+#[test]
+fn jitter_at_some_sites_does_not_multiply_what_crosses_the_backhauls() {
+    let rest = "pace_ms = 160\nlanes = 5\nload.sensors = 2000\nnetwork = { loss = 0.15, sites = 5 }
+        event = [{ at = 3, do = 'weather', nodes = 'reach:0.2-0.6', jitter_ms = 300, for = 3 }]";
+    let report = simulate(&scenario(150, 6, rest), &Options { timing: true, ..Options::default() }).report;
+    assert!(report.passed, "{report}");
+    let storm = report.timing.unwrap().storm;
+    assert!(storm.ratio < 2.5, "{storm:?}");
+}
+
 #[test]
 fn sites_of_one_node_and_nodes_with_no_site_keep_their_time_with_a_bare_quorum() {
     let rest =
@@ -44,6 +55,16 @@ fn a_quorum_that_needs_such_nodes_keeps_its_time() {
     let mut scenario = Scenario { seconds: 6.0, ..shipped("mesh/captives") };
     scenario.load.sensors = 400;
     let report = simulate(&scenario, &Options::default()).report;
+    assert!(report.passed, "{report}");
+}
+
+/// These liars echo, so they share their site's budget with its correct nodes. They serve nothing, and vote for no seal.
+#[test]
+fn correct_nodes_that_must_fetch_every_vertex_from_other_sites_can_afford_to() {
+    let rest = "pace_ms = 160\nsite_shares = [1, 1, 1, 1, 1, 3, 2]\nload.sensors = 1000\nexpect.p99_ms = 3000
+        network = { loss = 0.15, sites = 7 }
+        liars = [{ nodes = 'reach:0.55-0.78', act = ['withhold'] }, { nodes = 'f', act = ['withhold'] }]";
+    let report = simulate(&scenario(130, 4, rest), &Options::default()).report;
     assert!(report.passed, "{report}");
 }
 
