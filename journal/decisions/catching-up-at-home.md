@@ -50,3 +50,27 @@ Two more changes gained nothing, and were dropped: asking a peer at home again w
 Five of 20 nodes that missed 70 s held up readings for 17.7 s before, and for 0.62 s now. **The same site in the middle of the valley still costs 6.7 s,** and so does the smaller one on 6 Mbit/s in most runs. The wait begins in the first second of the return and fades as the throttle's does. What fills the link in that second is not traced.
 
 A learner, which has no seat yet, now asks its own site first. It has no milestones and no such window, so a whole site of learners still fetches a copy each.
+
+## Sites of a hundred
+
+All of the above was tried on sites of up to ten. When two sites of 100 real nodes came back, they took 54 s to catch up, and drew 166 Mbit/s across the middle. Simulations of 200 and 300 nodes showed three causes.
+
+| Cause | Cure |
+|---|---|
+| A history with no milestone in it came from afar, a copy for each node. Sixty nodes that had missed 3 s offered 100 to 130 Mbit/s to links of 25, and the log stopped | While a node starts, it waits for home if 16 more of its site lack the history than hold it |
+| A node asked those ahead of it for only half a second, which is less than the first node waits before it goes abroad. So all asked everybody, the one holder's link fed them all in step, and none became a source | In such a crowd, a node asks those between a quarter and half of its place in the line, every 200 ms, for half of its patience |
+| A hello is always a seal out of date, so nearly every answer brought two certificates | Above 128 nodes, and while seals come, an answer brings none to a node that is within three rounds |
+
+These are simulated, and each figure is one run.
+
+| Change | Scenario | Without | With |
+|---|---|--:|--:|
+| The short history | 33 of 132 nodes miss 3 s. History across, in Mbit/s over 6 s, in two seeds | 6.5, 7.0 | 2.6, 1.9 |
+| | Its price: level after, s | 0.5, 0.5 | 0.8, 1.0 |
+| The line | 40 of 200 nodes miss 7 s. Those that serve 5 s after their return | 1 | 40 |
+| The answers | 60 of 300 nodes come back. Certificates across in that second, Mbit/s | 5.8 | 1.1 |
+
+Our first cure for the short history let its waves leave half a second apart, so that liars at home could gain little. The first node needed over a second on a narrow link, so everybody left all the same, and offered 150 Mbit/s.
+The waves now keep their 4 s. Liars cannot use that against a running node, since the rule holds only at a start. Counting only the site's carriers toward the crowd failed too, because nodes that have just started are not yet carriers to each other.
+
+A large site that was cut off, and not restarted, still fetches a short history once for each node.

@@ -3,11 +3,11 @@
 use std::io;
 
 use super::Machine;
-use crate::Time;
 use crate::safety::ledger::Ledger;
 use crate::sync::gap::Gap;
 use crate::sync::sync_only::Standing;
 use crate::wire::vote::{Certificate, Statement};
+use crate::{Phase, Time};
 
 impl Machine {
     /// Fetches the log when the DAG cannot bring it up to the seal, and takes a starting node through its phases.
@@ -22,6 +22,7 @@ impl Machine {
             };
             gap.steer(&mut self.cx, &mut self.fetch, seal);
         }
+        self.fetch.set_starting(self.rejoin.phase() != Phase::Serving);
         let is_reached = self.fetch.step(&mut self.cx, &mut *self.storage, newest.map(|seal| seal.head))?;
         if self.storage.frontier().size() != size && !self.ledger.needs_sync() {
             self.ledger.discard_tail();

@@ -71,6 +71,10 @@ pub(crate) const MILESTONES_MAX: usize = 2;
 pub(crate) const HOME_FIRST_WAIT: Duration = Duration::from_millis(500);
 pub(crate) const HOME_WAIT: Duration = Duration::from_secs(4);
 
+/// Even a short history waits for home if so many more of the site's nodes lack it than hold it. That holds only while a
+/// node starts, which liars cannot bring about.
+pub(crate) const HOME_CROWD: usize = 16;
+
 /// The entries that count as a gain on the newest seal, unless an eighth of what is lacking is fewer.
 pub(crate) const HOME_GAIN_MIN: u64 = MILESTONE_ENTRIES / 2;
 

@@ -15,7 +15,9 @@ use super::covering;
 use super::piece::{Piece, State};
 use crate::Time;
 use crate::context::Context;
-use crate::tuning::{HOME_FIRST_WAIT, HOME_GAIN_MIN, HOME_WAIT, MILESTONE_ENTRIES, MILESTONES_MAX};
+use crate::tuning::{
+    HOME_CROWD, HOME_FIRST_WAIT, HOME_GAIN_MIN, HOME_WAIT, MILESTONE_ENTRIES, MILESTONES_MAX,
+};
 
 #[derive(Default)]
 pub(super) struct Home {
@@ -23,7 +25,11 @@ pub(super) struct Home {
     pub(super) milestones: VecDeque<Piece>,
     /// The peers at home to ask.
     pub(super) sources: Vec<NodeId>,
+    /// Whether those are only its [`feeders`], which decline a piece until they have it themselves.
+    pub(super) is_in_line: bool,
     stay: Option<Stay>,
+    /// Whether the node has yet to serve.
+    pub(super) is_starting: bool,
 }
 
 /// Whom to ask for a piece.
@@ -56,14 +62,17 @@ impl Home {
         (size, behind): (u64, u64),
         grown_at: Time,
     ) {
-        // What follows the last milestone is little, and waits only for a home that has just given the rest.
-        let is_served = matches!(self.stay, Some(Stay::Home { has_gained: true, .. }));
-        let last = targets.back().filter(|_| is_served);
-        let Some(target) = covering(targets, milestone(size + 1) + 1).or(last).filter(|_| cx.has_sites())
-        else {
-            return *self = Self::default();
+        let long = covering(targets, milestone(size + 1) + 1);
+        let Some(target) = long.or(targets.back()).filter(|_| cx.has_sites()) else {
+            return self.forget();
         };
         let (signers, laggards) = members_up(cx, target);
+        // What follows the last milestone is little. It waits only for a home that has just given the rest, or if a crowd lacks it.
+        let is_served = matches!(self.stay, Some(Stay::Home { has_gained: true, .. }));
+        let is_crowd = self.is_starting && laggards.len() > HOME_CROWD + signers.len();
+        if long.is_none() && !is_served && !is_crowd {
+            return self.forget();
+        }
         let rank = laggards.partition_point(|&peer| peer < cx.me);
         // If all asked the first, its one link would have to feed the whole site.
         let is_fed = rank > 0 && !cx.is_due(grown_at + HOME_FIRST_WAIT);
@@ -71,8 +80,14 @@ impl Home {
             [&signers[..], if is_fed { &laggards[(rank - 1) / 2..rank] } else { &laggards[..] }].concat();
 
         let stay = self.stay.get_or_insert(Stay::Home { since: cx.now, behind, has_gained: false });
+        self.is_in_line = false;
         if let Stay::Home { since, behind: before, has_gained } = *stay {
             let waves = (rank + 1).next_power_of_two().ilog2() + u32::from(has_gained);
+            // In a crowd it takes seconds until the first piece has come down the line.
+            if laggards.len() > HOME_CROWD && rank > 0 && !cx.is_due(since + HOME_WAIT * waves / 2) {
+                (self.sources, self.is_in_line) =
+                    (feeders(&[&signers[..], &laggards[..rank]].concat()), true);
+            }
             let patience = HOME_FIRST_WAIT + cx.inflow.retry(&cx.timers) * 2 + HOME_WAIT * waves;
             if behind + HOME_GAIN_MIN.min(before / 8) < before {
                 *stay = Stay::Home { since: cx.now, behind, has_gained: true };
@@ -90,6 +105,10 @@ impl Home {
         {
             self.milestones.push_back(Piece::new(next, next + 1, target.head, None));
         }
+    }
+
+    fn forget(&mut self) {
+        *self = Self { is_starting: self.is_starting, ..Self::default() };
     }
 
     /// Where to ask for a piece that ends here.
@@ -112,6 +131,12 @@ impl Home {
 fn milestone(size: u64) -> u64 {
     const { assert!(MILESTONE_ENTRIES.is_multiple_of(crate::PIECE_ENTRIES)) };
     size.next_multiple_of(MILESTONE_ENTRIES)
+}
+
+/// Whom a node asks that stands in line behind these. They had the history a turn before those just ahead of it, and each
+/// of them feeds about three.
+fn feeders(ahead: &[NodeId]) -> Vec<NodeId> {
+    ahead[ahead.len() / 4..=ahead.len() / 2].to_vec()
 }
 
 /// The peers at home that are up, in the roster's order: those that have signed the seal, and those that may be behind too.

@@ -28,7 +28,7 @@ use self::sources::Sources;
 use crate::context::Context;
 use crate::peers::inflow::Subject;
 use crate::sync::serve::piece_end;
-use crate::tuning::{PIECES_MAX, TARGET_EXPIRY, WINDOW_MIN};
+use crate::tuning::{PIECES_MAX, PROBE_PAUSE, TARGET_EXPIRY, WINDOW_MIN};
 use crate::wire::message::Fragment;
 use crate::{Basis, Log, Rejected, Time};
 
@@ -86,6 +86,10 @@ impl Fetch {
     pub(crate) fn extend(&mut self, cx: &Context, seal: Seal) {
         self.targets.push_back(seal);
         self.aimed_at = cx.now;
+    }
+
+    pub(crate) fn set_starting(&mut self, is_starting: bool) {
+        self.home.is_starting = is_starting;
     }
 
     /// Gives up the target, since the log has moved on without it.
@@ -271,6 +275,7 @@ impl Fetch {
         } else {
             0
         };
+        let rest_max = if self.home.is_in_line { PROBE_PAUSE } else { TARGET_EXPIRY };
         let (mut is_full, mut has_sources) = (false, true);
         let mut loads = BTreeMap::new();
         let all = self.pieces.iter().chain(&self.mending).chain(&self.home.milestones);
@@ -305,7 +310,7 @@ impl Fetch {
             if !is_assigned {
                 let target = covering(&self.targets, piece.span.end);
                 let (only, head) = match at {
-                    Where::Home(head) => (Some(&self.home.sources[..]), Some(head)),
+                    Where::Home(head) => (Some((&self.home.sources[..], rest_max)), Some(head)),
                     _ => (None, target.map(|seal| seal.head)),
                 };
                 match self.sources.choose(

@@ -36,11 +36,11 @@ impl Sources {
     ///
     /// The `holders` signed the log's seal. The first piece holds up the others, and so does one that has failed, so
     /// those go to a peer that is answering. `loads` says how many pieces are awaited from each peer.
-    /// Some pieces may go `only` to a few peers at home.
+    /// Some pieces may go `only` to a few peers at home, who are then waited for no longer than this.
     pub(super) fn choose(
         &mut self,
         cx: &mut Context,
-        (holders, only): (Option<&Signers>, Option<&[NodeId]>),
+        (holders, only): (Option<&Signers>, Option<(&[NodeId], Time)>),
         piece: &Piece,
         is_first: bool,
         loads: &BTreeMap<NodeId, usize>,
@@ -64,10 +64,13 @@ impl Sources {
             let way = (cx.now < source.late_until, cx.peers.sites.distance(cx.me, source.peer));
             (source.free_at().max(cx.now), has_given, is_full(source), doubts, way, turn)
         };
-        let is_fit = |peer| cx.peers.seems_up(peer, cx.now) && only.is_none_or(|only| only.contains(&peer));
+        let is_fit =
+            |peer| cx.peers.seems_up(peer, cx.now) && only.is_none_or(|(only, _)| only.contains(&peer));
         let candidates = self.0.iter().enumerate().filter(|(_, source)| is_fit(source.peer));
         let (place, best) = candidates.min_by_key(|(_, source)| rank(source))?;
-        if is_full(best) || !cx.is_due(best.failed_at + best.rest.min(TARGET_EXPIRY)) {
+        if is_full(best)
+            || !cx.is_due(best.failed_at + best.rest.min(only.map_or(TARGET_EXPIRY, |(_, rest)| rest)))
+        {
             return None;
         }
         let source = Source { asked_at: cx.now, ..self.0.remove(place)? };

@@ -246,3 +246,35 @@ fn a_far_peer_is_asked_for_enough_to_fill_the_path_until_it_declines() {
     tick(&mut cx, &mut fetch);
     assert_eq!(asked_spans(&fetch).len(), PEER_READS_MAX);
 }
+
+/// The last of a site of so many nodes, which all lack a log of this size, after it has waited so long with no gain.
+fn last_of_site(members: u16, size: u64, is_starting: bool, waited_ms: u64) -> (Home, Where) {
+    let mut cx = Context { me: NodeId(members - 1), ..Context::first_of(200, Time::from_secs(10)) };
+    cx.set_sites(tidewatch_proof::Sites::numbered((0..200).map(|node| u16::from(node >= members))).into());
+    let (mut fetch, began) = (Fetch::default(), cx.now);
+    fetch.aim(&cx, Seal { signers: Signers::new(200), ..seal_of(size) });
+    fetch.set_starting(is_starting);
+    for now in [began, began + Time::from_millis(waited_ms)] {
+        cx.now = now;
+        (0..members).for_each(|peer| cx.peers.heard(NodeId(peer), now));
+        fetch.home.step(&mut cx, &fetch.targets, (0, size), began);
+    }
+    let place = fetch.home.place(PIECE_ENTRIES, &fetch.targets);
+    (fetch.home, place)
+}
+
+/// Each node of two sites fetched its own copy, and the backhauls never drained.
+#[test]
+fn even_a_short_history_comes_from_home_if_a_crowd_starts_without_it() {
+    let goes_abroad =
+        |(members, is_starting)| last_of_site(members, 1000, is_starting, 0).1 == Where::Anywhere;
+    assert_eq!([(100, true), (100, false), (10, true)].map(goes_abroad), [false, true, true]);
+}
+
+/// After half a second all asked the one node that had anything, and its link fed a hundred.
+#[test]
+fn a_crowd_keeps_its_line_while_the_history_comes_down_it_and_then_asks_all() {
+    let sources = |waited_ms| last_of_site(100, 100_000, true, waited_ms).0.sources;
+    assert_eq!(sources(5_000), Vec::from_iter((24..=49).map(NodeId)));
+    assert_eq!(sources(15_000).len(), 99);
+}
