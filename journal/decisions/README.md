@@ -203,6 +203,7 @@ In the order of their writing: the later ones revise the earlier.
 | [which-values-count](which-values-count.md) | Which values count in a crest, a series or a chart? |
 | [shared-queues](shared-queues.md) | What should nodes do when a link that they share is full? |
 | [catching-up-at-home](catching-up-at-home.md) | How does a site that comes back fetch its history only once? |
+| [resuming-after-a-stall](resuming-after-a-stall.md) | How does a large valley get out of a full backhaul? |
 | [weak-points](weak-points.md) | How can the margin count links? |
 | [a-budget-for-each-site](a-budget-for-each-site.md) | What keeps slow links between sites from starting a storm, and still frees a node whose site liars own? |
 | [gossip-between-sites](gossip-between-sites.md) | How does gossip cross a shared link only a few times, and what do liars who own a site cost? |

@@ -55,6 +55,9 @@ impl Machine {
                 }
                 // A stall was this node's alone if the valley has sealed rounds that it never entered.
                 let is_left_behind = head.round > self.pace.entered() + OVERLAP;
+                if is_left_behind {
+                    cx.congestion.throttle.end_resuming();
+                }
                 let stalled_at = is_left_behind.then(|| cx.now - self.pace.stall(&self.dag, cx.now));
                 if let Some(since) = self.health.seal_age.before_pause().or(stalled_at) {
                     self.behind.lost_touch(since);

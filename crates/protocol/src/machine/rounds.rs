@@ -9,7 +9,8 @@ use crate::context::Progress;
 use crate::mempool::author;
 use crate::safety::order::OVERLAP;
 use crate::tuning::{
-    BARE_YIELD_SHARE, FIRST_YIELD_SHARE, REST_MIN, YIELD_MIN, crowded_bytes, unsealed_rounds_max,
+    BARE_YIELD_SHARE, FIRST_YIELD_SHARE, REST_MIN, YIELD_MIN, body_bytes_max, crowded_bytes,
+    unsealed_rounds_max,
 };
 use crate::wire::vertex::{Seat, Vertex};
 use crate::wire::vote::{Lane, Slot, Stage, Statement};
@@ -19,11 +20,7 @@ impl Machine {
     pub(super) fn enter(&mut self) {
         while let Some(round) = self.next_round() {
             self.lag.entered(round, self.cx.now);
-            let closed = self.dag.slots(round.saturating_sub(OVERLAP));
-            let bytes =
-                closed.filter_map(|slot| self.dag.certified_vertex(slot)).map(|it| it.header().entry_bytes);
-            let of_lane = bytes.sum::<u32>() / u32::from(self.cx.params.lanes);
-            self.cx.congestion.throttle.note_round(of_lane as usize, crowded_bytes(&self.cx.params));
+            self.weigh_round(round.saturating_sub(OVERLAP));
             // An author charges itself for its last vertex now, which is about when the others do.
             let last = self.dag.slots(round - 1).flat_map(|slot| self.dag.vertices(slot));
             for (_, own) in last.filter(|(_, vertex)| vertex.header().author == self.cx.me) {
@@ -46,6 +43,20 @@ impl Machine {
             if let Some(opened_at) = self.voter.ballot(round).and_then(|ballot| ballot.opened_at) {
                 self.dag.slots(round).for_each(|slot| self.write(slot, opened_at));
             }
+        }
+    }
+
+    /// Tells the throttle what a closed round has carried.
+    fn weigh_round(&mut self, round: Round) {
+        let (params, throttle) = (&self.cx.params, &mut self.cx.congestion.throttle);
+        let vertices = || self.dag.slots(round).filter_map(|slot| self.dag.certified_vertex(slot));
+        let bytes = |vertex: &Vertex| vertex.header().entry_bytes as usize;
+        let (lanes, large) = (usize::from(params.lanes), body_bytes_max(params) * 3 / 4);
+        throttle.note_round(vertices().map(|it| bytes(it)).sum::<usize>() / lanes, crowded_bytes(params));
+        if 2 * vertices().filter(|it| bytes(it) >= large).count() > lanes {
+            throttle.end_resuming();
+        } else if 2 * vertices().filter(|it| it.is_crowded(params)).count() > lanes {
+            throttle.on_backlog(self.cx.now);
         }
     }
 

@@ -7,7 +7,8 @@
 //!
 //! Each peer speaks for itself, and in a small valley [stamps](crate::peers::stamps) time the way to it far more often than
 //! probes do. In a large valley whose roster names sites, a *wide* survey asks a few members of each, and a site's first
-//! reply counts for all its nodes: a liar can answer late, but no sooner than the path allows.
+//! reply counts for all its nodes: a liar can answer late, but no sooner than the path allows. Jitter, pauses and busy processors
+//! delay such replies too, but each by another time, or only once. So surveys show a queue only where it has *stood*.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -66,6 +67,9 @@ struct Place {
     steady: Option<(Time, Time)>,
     /// Whether its last delay was the path's.
     is_lengthened: bool,
+    /// How many surveys in a row have found it held up, and whether the last still awaits the second reply that may refute it.
+    stood: u32,
+    is_lone: bool,
 }
 
 impl Place {
@@ -80,13 +84,26 @@ impl Place {
         if self.held.is_zero() {
             self.steady = Some((held, sent_at));
         }
+        self.stood = if held.is_zero() { 0 } else { self.stood + u32::from(self.is_lone) };
+        self.is_lone = !held.is_zero();
         (self.held, self.asked_at) = (held, sent_at);
+        if self.members.len() == 1 {
+            self.second(held);
+        }
         if !held.is_zero() {
             self.is_lengthened =
                 self.steady.is_some_and(|(_, since)| sent_at >= since + held.max(SURVEY_EVERY));
         }
         if self.is_lengthened && !held.is_zero() {
             (self.least, self.held) = (held, Time::ZERO);
+        }
+    }
+
+    /// Takes a further reply to the last survey. Probes that left together wait alike in a queue.
+    fn second(&mut self, trip: Time) {
+        if std::mem::take(&mut self.is_lone) {
+            let is_alike = trip <= self.held + self.held.saturating_sub(self.least) / QUEUE_SPREAD_PARTS;
+            self.stood = if is_alike { self.stood + 1 } else { 0 };
         }
     }
 
@@ -123,6 +140,8 @@ impl Bottleneck {
             is_dropping: false,
             steady: None,
             is_lengthened: false,
+            stood: 0,
+            is_lone: false,
         };
         let places = Vec::from_iter(places.map(place));
         let mut place_of = vec![0; params.nodes];
@@ -151,6 +170,12 @@ impl Bottleneck {
         self.places.len() < self.place_of.len()
     }
 
+    /// Whether only authors make wide surveys. The others' turns would come so seldom that few of them would find any queue,
+    /// and those would be out of step with the rest.
+    pub(crate) fn is_large(&self) -> bool {
+        self.place_of.len() > SURVEYING_NODES_MAX
+    }
+
     /// Whether more than f nodes may be held up, by the few that are known to be.
     pub(crate) fn has_hint(&self, now: Time) -> bool {
         self.has_sign
@@ -160,7 +185,8 @@ impl Bottleneck {
     /// Whether a survey may be wide. Authors decide how much the log carries, so they ask often in a valley of any size.
     pub(crate) fn may_widen(&self, is_author: bool, now: Time) -> bool {
         let pause = if is_author { SURVEY_EVERY } else { self.pause().max(SURVEY_EVERY) };
-        self.surveys.last().is_none_or(|&at| now >= at + pause)
+        (is_author && self.has_sites() || !self.is_large())
+            && self.surveys.last().is_none_or(|&at| now >= at + pause)
     }
 
     /// Begins a wide survey, and returns the nodes to ask. Places that have waited longest for their turn come first.
@@ -258,6 +284,9 @@ impl Bottleneck {
         if self.place_of[peer.index()] == self.place_of[self.me.index()] {
             return;
         }
+        if sent_at == place.asked_at {
+            place.second(trip);
+        }
         // A place's first reply may have waited too.
         let is_doubtful = place.least == Time::MAX && is_held == Some(true);
         place.least = if is_doubtful { before.max(after).unwrap_or(trip) * 3 } else { place.least.min(trip) };
@@ -286,8 +315,11 @@ impl Bottleneck {
     /// which the first quick reply takes back.
     pub(crate) fn find_queue(&mut self, queue_min: Time, now: Time) -> Option<Time> {
         let waited = |place: &Place| place.held.saturating_sub(place.least);
-        let wait =
-            self.beyond_spare(now, |it| if it.asked_at >= self.drained_at { waited(it) } else { Time::ZERO });
+        // Behind the throttle a queue comes and goes with the rounds, so one that is known need not stand again.
+        let is_known = !self.found.nodes.is_empty() && now <= self.found_at + THROTTLED_FOR;
+        let is_sure = is_known || self.place_of.len() <= STAMPED_NODES_MAX;
+        let counts = |it: &Place| it.asked_at >= self.drained_at && (is_sure || it.stood >= QUEUE_SURVEYS);
+        let wait = self.beyond_spare(now, |it| if counts(it) { waited(it) } else { Time::ZERO });
         (wait >= queue_min).then(|| {
             let beyond = self.held(now).filter(|place| !waited(place).is_zero());
             let nodes = beyond.flat_map(|place| place.members.iter().copied()).collect();
@@ -348,6 +380,10 @@ impl Bottleneck {
 
     /// The longest time that the quorum cannot avoid, among those of the places that are held up.
     fn beyond_spare(&self, now: Time, time: impl Fn(&Place) -> Time) -> Time {
+        // With no sites a survey hears too few of a large valley, and the few that will do in a stall may all be liars.
+        if self.is_large() && !self.has_sites() {
+            return Time::ZERO;
+        }
         self.unavoidable(self.held(now).map(|place| (time(place), &place.members[..])).collect(), Time::ZERO)
     }
 
@@ -440,10 +476,68 @@ mod tests {
     #[test]
     fn a_queue_counts_once_more_than_f_nodes_lie_beyond_it() {
         for (nodes, sites, first) in [(10, 1, 6), (16, 1, 10), (100, 10, 60)] {
-            assert_eq!(Surveyor::new(nodes, sites).survey(beyond(first, 520)), Some(500));
+            let found = |first| {
+                let mut surveyor = Surveyor::new(nodes, sites);
+                let surveys = if sites == 1 { 1 } else { QUEUE_SURVEYS };
+                (0..surveys).filter_map(|_| surveyor.survey(beyond(first, 520))).next()
+            };
             let of_f = first + if sites == 1 { 1 } else { 10 };
-            assert_eq!(Surveyor::new(nodes, sites).survey(beyond(of_f, 520)), None);
+            assert_eq!([first, of_f].map(found), [Some(500), None]);
         }
+    }
+
+    #[test]
+    fn jitter_at_most_sites_is_no_queue() {
+        let (mut surveyor, mut rng) = (Surveyor::new(1000, 10), ChaCha8Rng::seed_from_u64(4));
+        let mut trip_ms = |peer: u16| {
+            let jitter = if peer >= 400 { rng.random_range(0..400) + rng.random_range(0..400) } else { 0 };
+            rng.random_bool(0.9).then_some(20 + jitter)
+        };
+        assert_eq!((0..100).filter_map(|_| surveyor.survey(&mut trip_ms)).count(), 0);
+    }
+
+    #[test]
+    fn a_pause_that_holds_up_one_survey_is_no_queue() {
+        let mut surveyor = Surveyor::new(1000, 10);
+        let found = (0..20).filter_map(|turn| surveyor.survey(beyond(100, [520, 20][turn % 2])));
+        assert_eq!(found.count(), 0);
+    }
+
+    #[test]
+    fn a_queue_that_lets_one_reply_of_each_site_through_is_found() {
+        let mut surveyor = Surveyor::new(1000, 10);
+        let found = (0..=u64::from(QUEUE_SURVEYS)).filter_map(|turn| {
+            let mut has_replied = [false; 10];
+            surveyor.survey(|peer| match peer {
+                ..500 => Some(20),
+                _ => (!std::mem::replace(&mut has_replied[usize::from(peer / 100)], true))
+                    .then_some(520 + turn),
+            })
+        });
+        assert_eq!(found.count(), 1);
+    }
+
+    /// Liars that answer late raised the timers after one stall, and then answered later still.
+    #[test]
+    fn late_replies_raise_no_timer_in_a_large_valley_with_no_sites() {
+        let across = |nodes: u16| {
+            let mut surveyor = Surveyor::new(nodes.into(), 1);
+            (0..4).for_each(|_| _ = surveyor.survey(beyond(nodes / 4, 520)));
+            surveyor.bottleneck.round_trip(surveyor.now).as_millis()
+        };
+        assert_eq!([100, 130].map(across), [520, 0]);
+    }
+
+    #[test]
+    fn only_authors_survey_a_large_valley() {
+        let may_survey = |(nodes, sites)| {
+            let surveyor = Surveyor::new(nodes, sites);
+            [false, true].map(|is_author| surveyor.bottleneck.may_widen(is_author, Time::from_secs(60)))
+        };
+        assert_eq!(
+            [(100, 10), (1000, 10), (1000, 1)].map(may_survey),
+            [[true; 2], [false, true], [false; 2]]
+        );
     }
 
     /// The quorum of ten has been stuck, and has since voted so late without these nodes. The last three take 520 ms.

@@ -84,15 +84,24 @@ pub(crate) const UNANSWERED_MAX: usize = 4;
 pub(crate) const WIDE_SURVEY_PEERS: usize = 24;
 pub(crate) const SITE_SPEAKERS_MIN: usize = 5;
 
+/// A queue has stood once so many surveys in a row have found it, and in each a site's first two replies were apart by no
+/// more than one in so many parts of their wait.
+pub(crate) const QUEUE_SURVEYS: u32 = 2;
+pub(crate) const QUEUE_SPREAD_PARTS: u32 = 8;
+
 /// A node that has no lane waits this long for each node of the valley between two wide surveys. What they add to a
-/// backhaul then does not grow with the valley.
+/// backhaul then does not grow with the valley. Among more than so many nodes it makes none.
 pub(crate) const WIDE_SURVEY_PER_NODE: Duration = Duration::from_millis(30);
+pub(crate) const SURVEYING_NODES_MAX: usize = 128;
 
 /// The pause between two surveys while the log is throttled, since they add to the queue.
 pub(crate) const THROTTLED_SURVEY_EVERY: Duration = Duration::from_secs(2);
 
 /// A node stays throttled for this long after a shared queue.
 pub(crate) const THROTTLED_FOR: Duration = Duration::from_secs(30);
+
+/// A valley of surveyed sites resumes behind the throttle once its log has stalled for this long, and until as long after that or any backlog.
+pub(crate) const RESUMING_FOR: Duration = Duration::from_secs(3);
 
 /// A throttled round waits this long at most for each unsealed one before it, up to three.
 pub(crate) const THROTTLED_WAIT_MAX: Duration = Duration::from_secs(1);

@@ -184,3 +184,50 @@ fn liars_at_home_only_put_a_catch_up_off() {
     let (report, _) = returning_site("liars = [{ nodes = 'reach:0.75-0.9', act = ['withhold'] }]");
     assert!(report.passed && report.catch_up_s_max.is_some_and(|took| took < 15.0), "{report}");
 }
+
+/// A valley of 130 nodes in ten sites, with the rounds of a larger one.
+fn large(seconds: u32, rest: &str) -> Scenario {
+    scenario(130, seconds, &format!("pace_ms = 160\nlanes = 5\n{rest}"))
+}
+
+/// The authors were throttled, entered their rounds late, and were dismissed.
+#[test]
+fn jitter_between_sites_throttles_no_node() {
+    let rest = "load.sensors = 200\nnetwork = { loss = 0.15, sites = 10 }
+        event = [{ at = 1, do = 'weather', nodes = 'reach:0.3-0.7', jitter_ms = 300 }]";
+    assert_eq!(watched(&large(8, rest)).1, 0);
+}
+
+/// Only the nodes that had happened to measure the queue slowed down, and they stayed slow for half a minute.
+#[test]
+fn after_full_backhauls_all_nodes_resume_slowly_and_give_3_s_again_within_ten() {
+    let scenario = Scenario {
+        nodes: 130,
+        seconds: 30.0,
+        pace_ms: Some(160),
+        lanes: Some(5),
+        ..shipped("mesh/full-backhauls")
+    };
+    let mut throttled = Vec::new();
+    let mut note =
+        |scene: Scene| throttled.push(scene.statuses().filter(|(_, it)| it.shared_queue.is_some()).count());
+    let options = Options { threads: 4, ..Options::default() };
+    let report = crate::sim::run(&scenario, &options, &mut note).unwrap().report;
+    assert!(
+        report.passed && throttled.contains(&130) && throttled.last() <= Some(&5),
+        "{throttled:?} {report}"
+    );
+}
+
+/// Each of the 33 fetched its own copy, and most answers to their hellos brought a seal. That took 7 and 1 Mbit/s.
+#[test]
+fn a_crowd_that_has_been_away_briefly_draws_few_copies_and_certificates_across() {
+    let rest =
+        "site_shares = [3, 1]\nload.sensors = 1000\nnetwork = { loss = 0.15, uplink_mbit = 50, sites = 2 }
+        event = [{ at = 1, do = 'kill', nodes = 'reach:0.75-1', for = 3 }]";
+    let Outcome { report, traffic } = simulate(&scenario(132, 6, rest), &Options::default());
+    let table = traffic.to_string();
+    let mbit =
+        |kind| table.rsplit_once(kind).unwrap().1.split_whitespace().next().unwrap().parse::<f64>().unwrap();
+    assert!(report.passed && mbit("fetch, fragment") < 4.5 && mbit("certificate") < 0.6, "{table}{report}");
+}

@@ -1,0 +1,62 @@
+# How does a large valley get out of a full backhaul?
+
+At 1,000 real nodes, `full-backhauls` never recovered: 25 s after the links were wide again, they were still offered two to three times what they carry. And the throttle that should have cured this did harm of its own.
+In `backhauls`, the hellos of the start filled the links for a moment, and 86% of the nodes were then throttled until 21 s into the load. That doubled the bytes, and dismissed two correct authors. Jitter and pauses throttled over half of the nodes with no cap anywhere.
+
+## The trace
+
+We printed each second's bytes by kind, and the share of throttled nodes, for 1,000 simulated nodes whose backhauls narrow from 25 to 3 Mbit/s for 10 s.
+
+- **The throttle was on at random.** A node with no lane made one wide survey in 30 s. So 60% held their rounds and believed in a round trip of 600 ms, and the others believed in 40. Each half timed out on the other's authors.
+- **New authors came from the half that knew nothing.** They wrote the whole backlog at once. Their lanes had looked empty, so offers took 32 Mbit/s as well. The links filled again, and the next authors did the same.
+- Retries offered 90 Mbit/s in the first seconds. [The budgets](a-budget-for-each-site.md) cure that, and all figures below include them. They were not enough by themselves.
+
+## What was tried
+
+Switches came before any design. These are 400 simulated nodes, one run each, with the links wide again from 13 s on. The figures are thousands of readings that wait.
+
+| Throttle | At 16 s | 20 s | 22 s | Dismissals |
+|---|--:|--:|--:|--:|
+| As it was | 26 | 30 | 27 | 27 |
+| None | 26 | 32 | 34 | 25 |
+| Only authors measure, and they only shrink their vertices | 26 | 22 | 12 | 20 |
+| **All nodes, all the time** | 23 | 12 | **1** | 15 |
+
+So the throttle works if all nodes agree on it. We had expected to need a better measurement, and what we needed was a common one.
+
+| Design | Verdict |
+|---|---|
+| Every node surveys often | Not built. One survey by each is 50 Mbit across the middle |
+| Authors tell of a queue in their vertices | Not built. It changes the wire, and three lying authors could hold the valley for their whole terms |
+| A few members of each site tell the rest | Not built. Liars are most of nine such members in one site of seven |
+| **A stall is the signal,** as a timeout is in TCP | Built. Every node sees the same seals, and it costs no datagram |
+
+After 3 s with no seal, a valley of over 48 nodes in sites *resumes*: one round at a time, with vertices of half their earlier size that grow by a quarter in each round. That ends 3 s after the last round whose vertices were mostly full, or once they are nearly as large as they may be.
+All nodes read both from certified vertices. A second stall within 30 s shows that the rounds alone are too much, and resuming then lasts 30 s. A node that finds that the stall was its own alone does not resume.
+
+Above 128 nodes only authors survey. A queue that they find limits their vertices, and holds no round. With no sites, such a valley looks for none.
+In `ambush` at 1,000 real nodes, one stall had let any single late reply count. The liars answered after three of their own round trips, which raised everyone's, and 77% of the nodes were throttled.
+
+| 300 simulated nodes, one run each | Thousands waiting at 18 s | 20 s | 22 s | Dismissals |
+|---|--:|--:|--:|--:|
+| The budgets alone | 30 | 22 | 13 | 18 |
+| Resuming, with timers as they were | 14 | 6 | 0 | 18 |
+| **Resuming, with timers that follow the panel's median up to 600 ms** | 15 | **1** | 1 | **8** |
+| That, from a stall of 2 s | 18 | 14 | 1 | 8 |
+
+At 150 nodes the old throttle recovered about as soon as the new, since a node there surveys every 4.5 s. Offering authors less while throttled gained nothing in one seed and lost 4 s in the other, so it was dropped.
+
+**What liars gain.** If they can stall the log for 3 s, they can have it run one round at a time for 30 s, and keep the timers at a round trip of 600 ms where they are most of a panel. On wide links, 400 nodes that were throttled throughout still saved within 0.7 s.
+
+## Jitter and pauses
+
+A site's first reply to a survey stood for the site. With 300 ms of jitter, the first of five is still about 200 ms late. After a pause of the surveyor's machine, every far reply is.
+
+Probes that leave together wait alike in a queue, and a queue that matters is still there half a second later. So above 48 nodes a queue counts once two surveys in a row have found it, each with a site's first two replies within an eighth of their wait.
+A lone reply counts too, since a full queue drops the rest. In `rough-sites` at 150 simulated nodes, that alone took the throttled nodes from 6% to none, and the dismissals from six to none. It costs a true queue half a second.
+
+## What is left
+
+- **While the links are narrow, nothing is saved.** With 400 nodes that need 12 Mbit/s, 14 is harmless and 9 stops the log, with any throttle. In the first two seconds, repeated offers take 8 to 10 Mbit/s by themselves. And the least vertices make a burst that overflows a queue of 250 ms.
+- Up to 48 nodes the stamps are unchanged, and so are their false alarms from a few full downlinks.
+- The start of 1,000 nodes still sends 300 Mbit of hellos and answers across the middle, since each needs a quorum's own answers.
