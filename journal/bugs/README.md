@@ -610,3 +610,4 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [`evidence` could not prove one minute of 4,000 gauges](bug-evidence-of-many-gauges-was-too-large.md)
 - [One day's correction changed the next day's first row](bug-a-day-took-in-the-next-midnight.md)
 - [True rows of one second passed for corrections](bug-true-rows-passed-for-corrections.md)
+- [A valley of 1,000 nodes never drained a backhaul that had once been full](bug-large-valley-never-drains-a-backhaul.md)

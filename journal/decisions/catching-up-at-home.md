@@ -74,3 +74,6 @@ Our first cure for the short history let its waves leave half a second apart, so
 The waves now keep their 4 s. Liars cannot use that against a running node, since the rule holds only at a start. Counting only the site's carriers toward the crowd failed too, because nodes that have just started are not yet carriers to each other.
 
 A large site that was cut off, and not restarted, still fetches a short history once for each node.
+
+On 1,000 real nodes, two sites that had missed 160,000 entries were level after 42 s, against 54 s before, in one run each. Certificates across the middle fell from 60 to 14 Mbit/s in the worst second, and hellos with their answers rose from 23 to 86, since no queue held them back.
+Most of the history had arrived after 20 s, at a quarter of a node's link. What the last nodes waited for is not traced.

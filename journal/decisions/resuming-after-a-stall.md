@@ -55,6 +55,21 @@ A site's first reply to a survey stood for the site. With 300 ms of jitter, the 
 Probes that leave together wait alike in a queue, and a queue that matters is still there half a second later. So above 48 nodes a queue counts once two surveys in a row have found it, each with a site's first two replies within an eighth of their wait.
 A lone reply counts too, since a full queue drops the rest. In `rough-sites` at 150 simulated nodes, that alone took the throttled nodes from 6% to none, and the dismissals from six to none. It costs a true queue half a second.
 
+## On 1,000 real nodes
+
+These are single runs on 40 machines. The second column has the budgets too, and its hosts withheld 13 to 23% of the time where the first's withheld 3 to 7%.
+
+| Scenario | Before | After | Aim |
+|---|--:|--:|--:|
+| `full-backhauls`: p99 from 10 s after the links are wide again | 22.3 s | **0.75 s** | 3 s |
+| `backhauls`: p99 | 1.34 s | **0.95 s** | 1 s |
+| Its busiest backhaul, and the nodes that were throttled at first | 19.2 Mbit/s, 86% | 12.0 Mbit/s, none | |
+| `dark-sites`: p99 | 1.5 s | **4.9 s** | 3 s |
+| Its last node was level after | 54 s | 42 s | |
+
+The backlog of `full-backhauls` was gone 9 s after the links had widened, so that aim is met with little to spare.
+`dark-sites` got slower in the surge, in which no node was throttled. The busiest machine was 92% busy against 74%, and nodes waited for a core for 45% of the time against 30%. That points to the hosts, but one pair on different machines cannot show it.
+
 ## What is left
 
 - **While the links are narrow, nothing is saved.** With 400 nodes that need 12 Mbit/s, 14 is harmless and 9 stops the log, with any throttle. In the first two seconds, repeated offers take 8 to 10 Mbit/s by themselves. And the least vertices make a burst that overflows a queue of 250 ms.

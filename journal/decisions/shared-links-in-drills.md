@@ -80,3 +80,5 @@ On one machine nothing is approximate. On many, the price is that a datagram doe
 | 20 Mbit/s, 50 ms | 30, in bursts of 100 ms | 68.3% | 69.8% | 43 | 40 |
 
 So the copies are milder by up to 10 ms of waiting and 2% of the datagrams. A report says what the routers lost, how long after its due time they passed each datagram on, and how late the tallies were.
+
+At 1,000 real nodes on 40 machines, the routers lost nothing in six runs, and added 0.1 ms or less to the mean datagram. The tallies were 2 to 7 ms late on average, and up to 0.7 s where a host withheld half of its time. `ten-sites` then took 0.55 s.

@@ -231,3 +231,14 @@ fn a_crowd_that_has_been_away_briefly_draws_few_copies_and_certificates_across()
         |kind| table.rsplit_once(kind).unwrap().1.split_whitespace().next().unwrap().parse::<f64>().unwrap();
     assert!(report.passed && mbit("fetch, fragment") < 4.5 && mbit("certificate") < 0.6, "{table}{report}");
 }
+
+/// Repeated offers fill the links, and even the least vertices overflow their queues.
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_backhauls_that_narrow_slow_a_large_valley_and_do_not_stop_it() {
+    let rest = "load.sensors = 2000\nnetwork = { loss = 0.15, sites = 10, backhaul_mbit = 25 }
+        event = [{ at = 1, do = 'weather', nodes = 'all', backhaul_mbit = 2, for = 6 }]";
+    let (report, _) = watched(&large(8, rest));
+    assert!(report.readings.saved == report.readings.signed, "this is no known issue: {report}");
+    assert!(report.longest_stall_ms < 3000, "a promise of time is missed: {report}");
+}
