@@ -478,8 +478,10 @@ mod tests {
         for (nodes, sites, first) in [(10, 1, 6), (16, 1, 10), (100, 10, 60)] {
             let found = |first| {
                 let mut surveyor = Surveyor::new(nodes, sites);
-                let surveys = if sites == 1 { 1 } else { QUEUE_SURVEYS };
-                (0..surveys).filter_map(|_| surveyor.survey(beyond(first, 520))).next()
+                if sites > 1 {
+                    assert_eq!(surveyor.survey(beyond(first, 320)), None);
+                }
+                surveyor.survey(beyond(first, 520))
             };
             let of_f = first + if sites == 1 { 1 } else { 10 };
             assert_eq!([first, of_f].map(found), [Some(500), None]);
@@ -511,7 +513,7 @@ mod tests {
             surveyor.survey(|peer| match peer {
                 ..500 => Some(20),
                 _ => (!std::mem::replace(&mut has_replied[usize::from(peer / 100)], true))
-                    .then_some(520 + turn),
+                    .then_some(320 + 100 * turn),
             })
         });
         assert_eq!(found.count(), 1);
@@ -590,8 +592,12 @@ mod tests {
             let far = Vec::from_iter((0..nodes).filter(|&node| site_of[node as usize] != site_of[0]));
             let mut surveyor = Surveyor::among(&Sites::numbered(site_of), nodes.into());
             // A survey asks only so many places.
-            for _ in 0..6 {
-                surveyor.survey(|peer| Some(if far.contains(&peer) { 520 + u64::from(peer) } else { 20 }));
+            for turn in 0..6 {
+                // Where it takes two, one and the same delay is a longer path from the first.
+                let trip_ms =
+                    if usize::from(nodes) > STAMPED_NODES_MAX { 520 + 100 * (turn % 2) } else { 520 };
+                surveyor
+                    .survey(|peer| Some(if far.contains(&peer) { trip_ms + u64::from(peer) } else { 20 }));
             }
             let named = &surveyor.bottleneck.last_found().nodes;
             assert!(!named.is_empty() && named.iter().all(|node| far.contains(&node.0)), "{named:?} {far:?}");
