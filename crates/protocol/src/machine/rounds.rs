@@ -65,16 +65,17 @@ impl Machine {
         let (entered, window) = (self.pace.entered(), self.window());
         let progress = Progress { dag: &self.dag, ledger: &self.ledger, entered, window };
         self.demand.step(&mut self.cx, &self.mempool, &progress, self.pace.active_at(), self.voter.is_held());
-        self.agenda.has_put_off = !self.has_next_begun() && self.pace.puts_off(&mut self.cx, &self.dag);
+        self.agenda.has_put_off = self.lanes_begun() == 0 && self.pace.puts_off(&mut self.cx, &self.dag);
         if self.agenda.has_put_off {
             return None;
         }
-        self.pace.enter(&mut self.cx, &self.dag, &mut self.demand)
+        let begun = self.lanes_begun();
+        self.pace.enter(&mut self.cx, &self.dag, &mut self.demand, begun)
     }
 
-    /// Whether some author has written in the next round.
-    pub(super) fn has_next_begun(&self) -> bool {
-        self.dag.slots(self.pace.entered() + 1).any(|slot| self.broadcast.vertices_in(slot) > 0)
+    /// How many authors have written in the next round.
+    pub(super) fn lanes_begun(&self) -> usize {
+        self.dag.slots(self.pace.entered() + 1).filter(|&slot| self.broadcast.vertices_in(slot) > 0).count()
     }
 
     /// Shows this node's ticket for a lane's new term, if its turn has come. The turns begin when the round that the term
