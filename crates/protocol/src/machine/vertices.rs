@@ -38,7 +38,7 @@ impl Machine {
         self.agenda.press();
         self.blame.charge(&self.cx, &self.dag, &self.ledger, &vertex);
         if let Some(at) = self.voter.ballot(vertex.header().slot.round).and_then(|ballot| ballot.opened_at) {
-            self.blame.time(&self.cx, &self.dag, vertex.header(), at, self.prober.quick_at());
+            self.blame.time(&mut self.cx, &self.dag, vertex.header(), at, self.prober.quick_at());
         }
         vertex.body.entries.iter().for_each(|entry| self.verified.insert(entry));
         self.take_as_call(&vertex);

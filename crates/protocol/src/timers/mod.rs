@@ -3,17 +3,20 @@
 //!
 //! An author that shows no sign of life gets a short wait, which never doubles: no wait would help, and an attacker who
 //! strikes each new author would otherwise leave long ones behind. One that lives gets a longer wait, which doubles while
-//! rounds lose all their authors. No wait follows how one lane behaves, which its author controls.
+//! rounds lose all their authors. While [all vertices come late](spread), silence says little, and the short wait grows
+//! towards the long one. No wait follows how one lane behaves, which its author controls.
 //!
 //! Keep the start of a wait, and not its end: one probe across a pause can make a round trip of seconds, and
 //! an end that was fixed just then would outlast the estimate.
 
 mod round_trip;
+mod spread;
 
 use tidewatch_proof::Params;
 
 pub(crate) use self::round_trip::Relief;
 use self::round_trip::RoundTrip;
+use self::spread::Spread;
 use crate::Time;
 use crate::tuning::*;
 
@@ -24,6 +27,7 @@ pub(crate) struct Timers {
     /// How much longer the host wants rounds to be, for lack of processor time. A dismissal would only add to its work.
     pub(crate) slack: Time,
     pub(crate) trip: RoundTrip,
+    pub(crate) spread: Spread,
     /// How long the last two seals took. One alone may have spanned an outage.
     sealings: [Time; 2],
     /// When the first seal came that had waited out the last long outage.
@@ -48,6 +52,7 @@ impl Timers {
             has_direct_ways: params.nodes <= SHORTCUT_NODES_MAX,
             slack: Time::ZERO,
             trip: RoundTrip::new(),
+            spread: Spread::default(),
             sealings: [Time::ZERO; 2],
             outage_ended_at: Time::ZERO,
             votings: Default::default(),
@@ -120,6 +125,12 @@ impl Timers {
         (self.first_shard() - spare + (self.strain() / 2).min(AUTHOR_TIMEOUT_MIN)).max(AUTHOR_TIMEOUT_MIN)
     }
 
+    /// The same, but longer while the other authors are slow too. Liars gain nothing by that, since one shard buys them more.
+    pub(crate) fn silence_timeout(&self) -> Time {
+        let allowed = self.spread.at(self.watched_at).mul_f64(SPREADS_ALLOWED);
+        allowed.min(self.undoubled_vertex_timeout()).max(self.author_timeout())
+    }
+
     /// Time for a late start, for writing, and for three hops.
     fn first_shard(&self) -> Time {
         WRITING_TIME + self.slack + self.pace / 4 + self.trip.common() * 2
@@ -146,7 +157,11 @@ impl Timers {
 
     /// Until it times out on an author that lives. A vertex may need a few requests for repair.
     pub(crate) fn vertex_timeout(&self) -> Time {
-        self.doubled(self.author_timeout().max(self.first_shard() + self.retry() * 3 + self.strain() * 3 / 2))
+        self.doubled(self.undoubled_vertex_timeout())
+    }
+
+    fn undoubled_vertex_timeout(&self) -> Time {
+        self.author_timeout().max(self.first_shard() + self.retry() * 3 + self.strain() * 3 / 2)
     }
 
     /// The most that a vertex may usually take, since a timeout must allow for an unlucky one.

@@ -39,6 +39,13 @@ pub(crate) const SEAL_ROUND_TRIPS: u32 = 4;
 /// The most that seals count for beyond that, since liars can slow them.
 pub(crate) const STRAIN_MAX: Duration = Duration::from_secs(1);
 
+/// A silent author may take this many times as long as a round's second vertex lately has. That is forgotten at this pace.
+pub(crate) const SPREADS_ALLOWED: f64 = 2.5;
+pub(crate) const SPREAD_HALF_LIFE: Duration = Duration::from_secs(2);
+
+/// With fewer lanes that vertex counts for nothing, since two liars could make it late.
+pub(crate) const SPREAD_LANES_MIN: u8 = 4;
+
 /// The longest wait of its own for the processor that a node allows for. It forgets that much in four times as long.
 pub(crate) const LATENESS_MAX: Duration = Duration::from_millis(500);
 
