@@ -12,6 +12,7 @@ mod log_time;
 mod long_paths;
 mod mesh;
 mod packs;
+mod patience;
 mod quiet;
 mod radio;
 mod regressions;
