@@ -41,6 +41,49 @@ Savings and debts fade within a second, which saves a limit for each.
 
 Nothing that a peer asks for is booked, so liars cannot spend a node's budget by asking.
 
+## What it gains
+
+The ratio is that of the worst 2 s to the calm rate. Nothing else differs between the two programs, so both still dismiss correct authors, about four in a run.
+
+| Jitter of 300 ms at 40% of the nodes | Ratio before | After | p99 before, s | After |
+|---|--:|--:|--:|--:|
+| 300 nodes in 3 sites, the median of 90 seeds | 3.6 | 2.1 | 3.5 | 3.2 |
+| The worst of those seeds | 16.9 | 4.0 | 6.8 | 5.7 |
+| 250 real nodes in 5 sites, in turn on a quiet machine | 3.1, 3.0, 3.1 | 2.3, 1.6, 1.9 | 4.3, 4.0, 3.8 | 4.3, 3.6, 4.4 |
+| 1,000 nodes in 10 sites, one seed, nearly the final program | 4.7 | 1.9 | 2.5 | 3.0 |
+| 1,000 real nodes, one run, an earlier trial | 4.2 | 2.4 | 3.3 | **7.2** |
+
+Thirteen seeds took over 4.5 s before, and five after. One seed before was killed, probably for memory, and is left out. So the budget cures the bytes and does little for the time, which dismissals decide.
+On 1,000 real nodes the first 2 s of the weather had 1.8 times the calm rate, against 4.0. The worst 2 s were the backlog after the stall. The calm rate was the same for the whole minute, with no bursts of probes and no comparisons of clocks to speak of. The busier way of the middle link carried 12.8 Mbit/s over the whole run.
+
+The parts were not switched off one by one, since each has its own kind of message. These are the worst 2 s at 300 nodes in ten sites, over three seeds before and two after.
+
+| | Before | After |
+|---|--:|--:|
+| Repairs and their requests | 21 to 29 | 9 to 10 |
+| Probes and replies | 16 | 3.6 to 3.9 |
+| Sums | 11 to 12 | 4.6 |
+| Votes | 6 to 7 | under 1 |
+| Certificates | 6 to 7 | 2.0 to 2.3 |
+| Offers and replies, which have no such budget | 7 to 9 | 8 to 9 |
+
+**What is left** is the first scouts' requests and the repeated offers, in the second before the timers have followed the weather, and the backlog after any stall.
+
+## What it costs
+
+- `captives` took 2.5 to 2.8 s in three seeds of 7 s, and 2.7 and 2.9 in two of 10 s before. `lying-sites`, a quarter killed, and two sites dark in a surge stayed under 0.8 s in an earlier trial with a stricter budget. Liars who own a site and serve nothing cost up to 0.3 s more.
+- **A liar that shows a sum and keeps it** delays a captive's vote until its sixth attempt, or about 1 s, where it took 0.2 s. No liar of the drill does that.
+- In a large site, a node that is no author finds a queue on its own link seconds later, since it can seldom afford a whole survey. That is calculated, and not measured.
+- A liar abroad can still have a node think itself shunned during a stall, by sending it junk shards. Such a node has no budget.
+- The budget replaced no rule outright. Scouts still double and routine probes still stay at home, since those say who is called first.
+
+A valley with no sites is unchanged.
+
+## Jitter in a valley with no sites
+
+In one seed of 200 nodes, the same weather took a node's sending from 307 to 501 kB/s, and the p99 to 1.4 s. That is no storm.
+Pushed shards grew from 240 to 365 kB/s, probably because late shards count as lost and authors add parity. Repairs grew from 6 to 40, and surveys from 0.5 to 4. Votes and sums hardly grew. Parity and repair both shorten the wait under jitter, so they were left alone.
+
 ## What failed
 
 | Tried | Result |
@@ -52,4 +95,5 @@ Nothing that a peer asks for is booked, so liars cannot spend a node's budget by
 | Wide surveys with no second copies | A site's first reply is later, so all five authors were throttled, and the p99 was 3.1 to 3.3 s against 2.2 |
 | Longer pauses between an aggregator's sums | Sums of 3.0 with and without |
 | Repeating votes by how long the quorum has lately taken | Sums of 2.4 against 3.0, and no gain in all |
-| No probes at all in place of a survey that the site cannot afford | On 1,000 real nodes one run had two split elections in a row, and took 7.2 s. A node's round trip then rests on three samples. That is our inference: the median node's was 180 ms against 160. A node now asks three peers |
+| No probes at all in place of a survey that the site cannot afford | On 1,000 real nodes one run had two split elections in a row, and took 7.2 s. We blamed round trips that rest on three samples, since the median node's was 180 ms against 160, and a node now asks three peers. That is not proved: such stalls also come with no budget |
+| A node that is alone in its site asked at home when it could not afford to go abroad | It divided by its number of peers there. The swarm's first seeds caught that |
