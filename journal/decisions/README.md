@@ -213,6 +213,7 @@ In the order of their writing: the later ones revise the earlier.
 | [a-change-of-rules-in-the-duty-room](a-change-of-rules-in-the-duty-room.md) | What do gates, receivers of documents and `verify` see when officers change one threshold? |
 | [overflowing-rounds](overflowing-rounds.md) | Why does a flood fall off a cliff when processors fill? |
 | [slow-is-not-dead](slow-is-not-dead.md) | Why did weather get correct authors dismissed? |
+| [fuller-rounds](fuller-rounds.md) | Why do larger vertices get authors dismissed, and would fewer offers help a starved author? |
 | [skimming](skimming.md) | Does a node need a step for every datagram? |
 | [fewer-ways](fewer-ways.md) | Can a round take fewer datagrams, and what is the work when cores are full? |
 | [vacant-lanes](vacant-lanes.md) | Could a round go on with whichever lanes are well? |

@@ -38,7 +38,7 @@ On 1,000 real nodes and the same machines, one run each, `rough-sites` went from
 
 | Tried | Result |
 |---|---|
-| The wait for a living author follows the second vertex too, by up to 1 s | The `worst` liars are late by a share of that wait, and so ratchet it up. Among 130 nodes, three seeds: `large-siege` took 3.0 s against 2.3, `full-ambush` 4.2 against 3.4, and `full-siege` 5.1 against 4.2. A dead author in a flood kept its lane for 1.5 s, against 1.1 |
+| [The wait for a living author follows the second vertex too](slow-is-not-dead-living.patch), by up to 1 s | The `worst` liars are late by a share of that wait, and so ratchet it up. Among 130 nodes, three seeds: `large-siege` took 3.0 s against 2.3, `full-ambush` 4.2 against 3.4, and `full-siege` 5.1 against 4.2. A dead author in a flood kept its lane for 1.5 s, against 1.1 |
 | That, with three lanes, and by a single slow round | `small-foresight` took 6.9 s against 4.8, and `small-siege` 4.2 against 3.1. Two rounds in a row gave 6.1 and 3.9, and sparing the lanes under fire 4.4 and 3.6. Valleys with three lanes now keep their old waits. They hear their authors all the time anyway |
 | A node waits six retries before its own vote against censors too | On a long path censors then got seven rounds, and a test holds them to three. Only the plea waits |
 | A silent author gets 1.5 times its own lane's latest delay | As good in weather, with state for each lane, and no help to a new author |
@@ -53,4 +53,6 @@ Those runs are a fair trial of pauses, though. In them the longer wait for livin
 
 ## What is left
 
-With half of the valley 200 ms from the rest, a calm round takes about ten such hops, and the p99 stays at 3.2 to 3.4 s with no dismissal. An author that pauses for half a second is still dismissed, which in good weather costs under 0.3 s.
+With half of the valley 200 ms from the rest, a calm round takes about ten such hops, and the p99 stays at 3.2 to 3.4 s with no dismissal. Authors that pause for half a second are still dismissed. With 40% of 160 simulated nodes pausing so every 1.3 s, that happened 25 times before these cures, at a p99 of 0.84 s.
+
+The false throttle has since been mended at its source, so following now matters mostly where nodes differ on the pace. We did not measure it alone again.
