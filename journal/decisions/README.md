@@ -211,6 +211,7 @@ In the order of their writing: the later ones revise the earlier.
 | [flooded-backhauls](flooded-backhauls.md) | Why did a flooded backhaul stop a valley with sites? |
 | [officers-statements](officers-statements.md) | How do rules, maintenance and corrections get into the log, so that no stolen key can open a gate? |
 | [a-change-of-rules-in-the-duty-room](a-change-of-rules-in-the-duty-room.md) | What do gates, receivers of documents and `verify` see when officers change one threshold? |
+| [cheaper-readings](cheaper-readings.md) | What does a reading cost a node in a flood, and how much of that can go? |
 | [overflowing-rounds](overflowing-rounds.md) | Why does a flood fall off a cliff when processors fill? |
 | [slow-is-not-dead](slow-is-not-dead.md) | Why did weather get correct authors dismissed? |
 | [fuller-rounds](fuller-rounds.md) | Why do larger vertices get authors dismissed, and would fewer offers help a starved author? |
