@@ -36,7 +36,8 @@ use crate::{
 /// For so many of the oldest numbers, a receipt that comes before its turn is noted.
 const WINDOW: u64 = 32;
 /// The most readings that keep their room behind one which waits for the archives. Then that is signed again.
-const HELD_MAX: u64 = 128;
+/// The spool's size is not known, and no new reading may be refused for this, so they fit one 4 kB sector of flash.
+const HELD_MAX: u64 = 16;
 /// On a link that carries less, many receipts at once would crowd out all else.
 const THIN_BYTES_PER_S: u32 = 8_000;
 

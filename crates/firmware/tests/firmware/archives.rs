@@ -76,8 +76,18 @@ fn without_a_bookmark_a_reading_waits_for_the_archives_and_holds_up_no_later_one
 
 #[test]
 #[should_panic(expected = "logged twice")]
-fn known_issue_a_reading_that_waits_for_the_archives_behind_128_others_is_logged_once() {
+fn known_issue_a_reading_that_waits_for_the_archives_behind_16_others_is_logged_once() {
     let mut world = without_a_bookmark();
     world.report(140, 5_000);
     assert_eq!(world.log.len(), 142, "logged twice");
+}
+
+#[test]
+fn a_reading_that_waits_for_the_archives_never_fills_one_sector_of_flash() {
+    let mut world = without_a_bookmark();
+    for _ in 0..60 {
+        world.report(1, 60_000);
+        let spool = world.gauge.spool();
+        assert!(spool.entries.len() as u64 - spool.released < 4_096 / 192);
+    }
 }
