@@ -31,7 +31,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// A poll that is turned away is tried again after a pause of so many milliseconds. It varies, since another process may
 /// poll the same gateway in step.
 const PAUSE_MS: std::ops::Range<u64> = 50..400;
-/// For how long that goes on, if half a period is longer.
+/// For how long that goes on, if half a period is longer. The wait for its turn does not count.
 const TRIES_FOR: Duration = Duration::from_secs(10);
 
 /// A sensor, and what to read from it how often.
@@ -142,9 +142,9 @@ impl Poll {
 
     /// The fullest try, and when that began.
     async fn poll(&self, turns: &Turns, standing: &mut Standing) -> (Timestamp, Answers) {
-        let (mut deadline, mut best, mut claim) = (None, None::<(Timestamp, Answers)>, None);
+        let (mut spent, mut best, mut claim) = (Duration::ZERO, None::<(Timestamp, Answers)>, None);
         loop {
-            let Some((time, took, answers)) = turns.take(standing, self.try_once()).await else {
+            let Some((time, took, answers)) = turns.take(standing, self.try_once(turns)).await else {
                 (standing.misses, claim) = (standing.misses.max(1), None);
                 continue;
             };
@@ -156,27 +156,28 @@ impl Poll {
             if !is_silent && !answers.values.is_empty() {
                 turns.note_answer(standing, took);
             }
-            let deadline = *deadline.get_or_insert(Instant::now() + TRIES_FOR.min(self.every.0 / 2));
             let count = |it: &Answers| it.values.matches(',').count();
             let fullest = best.filter(|(_, it)| count(it) > count(&answers)).unwrap_or((time, answers));
             // It may only have waited behind overdue tries on the gateway's serial line.
             if is_silent && standing.misses == 0 && fullest.1.values.is_empty() {
                 (standing.misses, claim, best) = (1, None, None);
                 continue;
-            } else if !is_turned_away || Instant::now() >= deadline {
+            } else if !is_turned_away || spent >= TRIES_FOR.min(self.every.0 / 2) {
                 let has_missed = fullest.1.is_silent || fullest.1.values.is_empty();
                 standing.misses = if has_missed { standing.misses.saturating_add(1) } else { 0 };
                 return fullest;
             }
             best = Some(fullest);
-            sleep(Duration::from_millis(rand::random_range(PAUSE_MS))).await;
+            let pause = Duration::from_millis(rand::random_range(PAUSE_MS));
+            spent += took + pause;
+            sleep(pause).await;
         }
     }
 
     /// With when it began, and how long it took.
-    async fn try_once(&self) -> (Timestamp, Duration, Answers) {
+    async fn try_once(&self, turns: &Turns) -> (Timestamp, Duration, Answers) {
         let (time, began, mut answers) = (Timestamp::now(), Instant::now(), Answers::default());
-        if let Err(why) = self.ask(&mut answers).await {
+        if let Err(why) = self.ask(turns, &mut answers).await {
             answers.is_turned_away |= !answers.is_silent;
             answers.faults.insert(why);
         }
@@ -184,7 +185,7 @@ impl Poll {
     }
 
     /// A register that the sensor refuses costs no other.
-    async fn ask(&self, answers: &mut Answers) -> Result<(), String> {
+    async fn ask(&self, turns: &Turns, answers: &mut Answers) -> Result<(), String> {
         let Answers { values, faults, is_silent, is_turned_away } = answers;
         let Device(host, port) = self.device.clone();
         let target = Target { host, port, likely_ip: None, is_tls: false, patience: PATIENCE };
@@ -194,9 +195,9 @@ impl Poll {
         let stream = stream.or(Err("it cannot be reached"))?.map_err(|why| why.to_string())?;
         let mut sensor = tcp::attach_slave(stream, Slave(self.unit));
         for register in &self.registers {
-            let answer = timeout(PATIENCE, sensor.call(register.request())).await;
-            *is_silent = answer.is_err();
-            let answer = answer.or(Err("it does not answer"))?.map_err(|why| match why {
+            let answer = turns.hear(PATIENCE, sensor.call(register.request())).await;
+            *is_silent = answer.is_none();
+            let answer = answer.ok_or("it does not answer")?.map_err(|why| match why {
                 // The library gives the thread's last error for a connection that has ended.
                 tokio_modbus::Error::Transport(_) => {
                     "it has closed the connection, and may have too many".into()

@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tokio::sync::{Mutex, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 static ALL: parking_lot::Mutex<BTreeMap<(String, u16), Weak<Turns>>> =
     parking_lot::Mutex::new(BTreeMap::new());
@@ -26,6 +26,8 @@ pub(super) struct Turns {
     claims: watch::Sender<()>,
     /// How long the last answer of any sensor took.
     last_answer: parking_lot::Mutex<Duration>,
+    /// When the request that was answered last was sent, and when its answer came.
+    last_heard: parking_lot::Mutex<Option<(Instant, Instant)>>,
 }
 
 /// What a sensor's tries have shown.
@@ -51,6 +53,8 @@ impl Turns {
         let turn = self.queues[usize::from(sensor.misses).min(self.queues.len() - 1)].lock().await;
         if sensor.misses > 0 {
             self.claims.closed().await;
+        } else if !self.claims.is_closed() {
+            self.tries.closed().await;
         }
         let usual = sensor.answer.unwrap_or_else(|| *self.last_answer.lock());
         let grace = GRACE_MIN.max(2 * usual) * 2u32.pow(sensor.cuts.min(10));
@@ -65,6 +69,25 @@ impl Turns {
         };
         sensor.cuts = if outcome.is_some() { 0 } else { sensor.cuts + 1 };
         outcome
+    }
+
+    /// Waits for a request's answer. On a serial line it stands behind earlier ones, so the `patience` begins at their answers.
+    pub(super) async fn hear<T, E>(
+        &self,
+        patience: Duration,
+        request: impl Future<Output = Result<T, E>>,
+    ) -> Option<Result<T, E>> {
+        let (sent, mut request) = (Instant::now(), pin!(request));
+        let mut since = sent;
+        loop {
+            if let Ok(answer) = timeout_at(since + patience, &mut request).await {
+                if answer.is_ok() {
+                    *self.last_heard.lock() = Some((sent, Instant::now()));
+                }
+                return Some(answer);
+            }
+            (_, since) = self.last_heard.lock().filter(|&(other, heard)| other < sent && heard > since)?;
+        }
     }
 
     pub(super) fn note_answer(&self, sensor: &mut Standing, time: Duration) {
@@ -89,8 +112,6 @@ impl Turns {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::Instant;
-
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_secs(3);
@@ -131,5 +152,29 @@ mod tests {
             heard.push(tokio::join!(turns.take(&mut slow, sleep(TIMEOUT)), claim).0.is_some());
         }
         assert_eq!(heard, [false, false, false, false, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_that_pile_up_on_a_slow_line_are_all_heard_and_a_dead_sensors_is_given_up() {
+        let (turns, line) = (Turns::default(), Mutex::new(()));
+        let ask = async |nth: u32| {
+            sleep(GRACE_MIN * nth).await;
+            let request = async {
+                let _line = line.lock().await;
+                sleep(if nth < 5 { TIMEOUT - GRACE_MIN } else { TIMEOUT + GRACE_MIN }).await;
+                Ok::<_, ()>(())
+            };
+            turns.hear(TIMEOUT, request).await.is_some()
+        };
+        let heard = futures_util::future::join_all((0..6).map(ask)).await;
+        assert_eq!(heard, [true, true, true, true, true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_try_begins_beside_another_while_the_gateway_is_claimed() {
+        let turns = behind_dead_ones(0).await;
+        let _claim = turns.claims.subscribe();
+        let tries = turns.take(&mut Standing::default(), async { turns.tries.receiver_count() }).await;
+        assert_eq!(tries, Some(1));
     }
 }
