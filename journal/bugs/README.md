@@ -541,6 +541,11 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Firmware without its bookmark signed a reading again while the archives were away](bug-firmware-signs-again-without-archives.md)
 - [Dead Modbus units held up live ones at a start, and at a gateway with one connection](bug-dead-modbus-units-hold-up-a-start.md)
 - [A revoked gauge, or one beyond its allowance, filled its fleet's disk](bug-one-gauge-fills-a-fleets-disk.md)
+- [An honest backlog was dropped on a full disk](bug-honest-backlog-dropped-on-a-full-disk.md)
+- [Live units on a slow Modbus line lost their polls](bug-slow-modbus-line-loses-polls.md)
+- [A title or a footer left a gap in every download](bug-titles-and-footers-leave-gaps-for-good.md)
+- [A new spool imported a correction of the last reading with no gap](bug-correction-of-the-last-reading-is-only-imported.md)
+- [Firmware could fill a small spool while a reading waited for the archives](bug-firmware-fills-a-small-spool-while-it-waits.md)
 - [A flood's unreadable row left no gap in three ways](bug-unreadable-flood-leaves-no-gap.md)
 - [Four kinds of honest input had needless gaps](bug-honest-rows-are-doubted.md)
 - [Ids were taken for places, in a roster that did not list its sites in order](bug-ids-were-taken-for-places.md)

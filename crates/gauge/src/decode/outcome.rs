@@ -104,7 +104,13 @@ impl Decoded {
             BadInput::Damaged | BadInput::TooLong => true,
             _ => !it.kept.is_empty(),
         };
-        if may_be_row {
+        // A title or a footer comes with each download. If it is new, the gap of its doubt stands for any rain.
+        let may_be_rain = match it.why {
+            BadInput::Header(_) => false,
+            BadInput::Damaged | BadInput::TooLong => true,
+            _ => has_digit(bytes),
+        };
+        if may_be_row && may_be_rain {
             self.lose(Kind::RAIN, None, Missing::Value);
         }
         // A message that equals the last one has no value that the log lacks.

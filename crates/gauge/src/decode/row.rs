@@ -336,7 +336,8 @@ impl Pass<'_> {
     pub(super) fn end(mut self) -> Decoded {
         let kind = self.record.topic.and_then(|topic| Role::named(topic.rsplit('/').next()?).ok()?.kind());
         let is_ours = |it: &SetAside| !matches!(it.why, BadInput::OtherTopic);
-        if let Some(kind) = kind.filter(|_| self.decoded.rows.is_empty() && self.decoded.losses.is_empty())
+        let is_uncounted = self.decoded.losses.iter().all(|it| matches!(it.what, Missing::Refused(_)));
+        if let Some(kind) = kind.filter(|_| self.decoded.rows.is_empty() && is_uncounted)
             && self.decoded.set_aside.iter().any(is_ours)
         {
             self.decoded.lose(kind, None, Missing::Value);

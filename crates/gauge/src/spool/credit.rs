@@ -98,6 +98,11 @@ impl Cost {
         age.clamp(0, DAY) + BURST + self.times(2)
     }
 
+    /// Whether the allowance carries so many readings in this time.
+    pub(super) fn carries(self, readings: u64, time_ms: u64) -> bool {
+        self.times(readings) <= nanos(time_ms)
+    }
+
     /// The fewest old rows that are worth a commit.
     pub(super) fn batch_min(self) -> u64 {
         self.readings_in(BATCH_MIN).max(1)
@@ -138,6 +143,11 @@ impl Credit {
     pub(super) fn time_for(&self, rows: u64, cost: Cost, now: Moment) -> Duration {
         let time = cost.times(rows.saturating_sub(self.spare(cost, now)));
         Duration::from_secs((time / (RESERVE.1 - 1) * RESERVE.1 / SECOND) as u64)
+    }
+
+    /// Whether receipts keep coming, to a gauge that always has rows waiting.
+    pub(super) fn is_flowing(&self, cost: Cost, now: Moment) -> bool {
+        (0..=cost.cap(0)).contains(&(now.date - self.most.saved))
     }
 
     /// The most rows that may pass at once.

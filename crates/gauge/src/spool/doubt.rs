@@ -24,6 +24,8 @@ const KNOWN: (usize, usize) = (32, 1024);
 const IDLE_MAX: u8 = 16;
 /// The most lines of a footer.
 const FOOTER_MAX: usize = 32;
+/// A footer that one file has lacked, as a download that is cut short does, must end so many in a row to count again.
+const FOOTER_PROOFS: u8 = 3;
 /// A logger's dates run no faster than so many times the gauge's clock. Those of an export run far faster.
 const PACE_MAX: u64 = 4;
 
@@ -40,8 +42,9 @@ pub(super) struct Doubt {
     /// How many of those digests, from the oldest on, may yet stand for a line of the file that is being read. Each stands for
     /// one, and none for a line that is added behind the file's new rows.
     unmatched: u16,
-    /// The digests of the lines that every file so far has had behind its last row.
-    footer: Option<Vec<u32>>,
+    /// The digests of the lines that the first file had behind its last row and that keep coming there, each with the
+    /// [proofs](FOOTER_PROOFS) that it owes.
+    footer: Option<Vec<(u32, u8)>>,
     /// Those behind the last row of the file that is being read, if that row is new.
     behind_new: Option<Vec<u32>>,
 }
@@ -130,9 +133,13 @@ impl Doubt {
     /// such a line needs a gap.
     pub(super) fn ends_in_new_line(&mut self, rows: &Rows, scene: &Scene) -> bool {
         let Some(last) = self.behind_new.take_if(|_| rows.to_come == 0) else { return false };
-        let footer = self.footer.get_or_insert_with(|| last.clone());
-        footer.retain(|it| last.contains(it));
-        last.iter().any(|it| !footer.contains(it)) && !self.is_open() && self.begin(None, None, scene)
+        let footer = self.footer.get_or_insert_with(|| last.iter().map(|&it| (it, 0)).collect());
+        let has_new = last.iter().any(|&it| !footer.contains(&(it, 0)));
+        footer.retain(|(line, owed)| last.contains(line) || *owed == 0);
+        for (line, owed) in footer {
+            *owed = if last.contains(line) { owed.saturating_sub(1) } else { FOOTER_PROOFS };
+        }
+        has_new && !self.is_open() && self.begin(None, None, scene)
     }
 
     fn keep_known(&mut self, count: usize) {

@@ -41,15 +41,22 @@ impl Spool {
     pub(crate) fn pass_over(&mut self, logged: &Logged) -> io::Result<u64> {
         let mut next = self.state.clone();
         next.hot.may_be_logged = None;
+        let newest = next.hot.dated.map(|all| all.last).filter(|&it| Some(it) == next.hot.inherited.last_ms);
+        let mut lacks_newest = false;
         for Part { rows, .. } in std::mem::take(&mut next.hot.later.parts) {
             for (at, row) in self.state.rows_within(&self.mirror, rows) {
                 let reading = row.map(|row| self.state.reading(0, row.0.sample));
-                if !reading.is_some_and(|it| {
+                if !reading.as_ref().is_some_and(|it| {
                     it.values().iter().all(|value| logged.0.contains(&mark(it.time_ms, value)))
                 }) {
                     next.hot.later.add(at);
+                    lacks_newest |= reading.is_some_and(|it| Some(it.time_ms) == newest);
                 }
             }
+        }
+        // It corrects the log's last reading, and as an import it moves no gate.
+        if lacks_newest {
+            next.end_in_gap(&self.mirror);
         }
         let count = self.state.hot.later.count() - next.hot.later.count();
         self.commit(next, 0).map(|()| count)

@@ -39,7 +39,7 @@ impl Turns {
     /// The last resort: a gauge that cannot catch up loses its oldest rows, so that one which keeps up loses no flood.
     fn confine_laggard(&self) -> u32 {
         let spools = Vec::from_iter(self.spools.iter().filter_map(Weak::upgrade));
-        // One that is at work may be the one that asks.
+        // One that is at work may be the one that asks, and keeps up.
         let lag = |spool: &Arc<Mutex<Spool>>| spool.try_lock().map_or(0, |it| it.rows_beyond_allowance());
         let lags = Vec::from_iter(spools.iter().map(|spool| (lag(spool), spool)));
         let worst =
@@ -83,14 +83,15 @@ impl Neighbours {
     pub(crate) fn with_room<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         loop {
             match write() {
-                Err(error) if is_full(&error) && self.make_room() => {}
+                Err(error) if is_full(&error) && self.make_room(true) => {}
                 result => return result,
             }
         }
     }
 
-    /// Has the spools that are not at work give way in turn. It tells whether a write is worth another try.
-    pub(super) fn make_room(&self) -> bool {
+    /// Has the spools that are not at work give way in turn. It tells whether a write is worth another try. No waiting row is lost
+    /// for it unless the writer `keeps_up`.
+    pub(super) fn make_room(&self, keeps_up: bool) -> bool {
         let before = self.successes.load(Ordering::Relaxed);
         let mut turns = self.turns.lock();
         if self.successes.load(Ordering::Relaxed) != before {
@@ -108,7 +109,7 @@ impl Neighbours {
             }
         }
         turns.failed_at = (freed == 0).then(Instant::now);
-        if freed == 0 {
+        if freed == 0 && keeps_up {
             freed = turns.confine_laggard();
         }
         self.successes.fetch_add(u64::from(freed > 0), Ordering::Relaxed);

@@ -23,7 +23,7 @@ impl Spool {
         let mut next = self.state.clone();
         next.limit_spare_pages(0);
         if next == self.committed && !dated::forget_earliest(&mut next, &self.mirror) {
-            return Ok(self.mirror.neighbours.make_room());
+            return Ok(self.mirror.neighbours.make_room(self.state.hot.later.count() < LAG_MAX.0));
         }
         self.commit(next, 0).map(|()| true)
     }
@@ -39,11 +39,19 @@ impl Spool {
         cut.max(used.saturating_sub(self.mirror.used()))
     }
 
-    /// How many rows of a live input are set back, if those are many and take long.
+    /// How many rows of a live input are set back, if those are many and take long, and their logger made them faster than the
+    /// allowance carries them. Any other backlog is logged in the end. In an outage it is 0, since no room would save a flood.
     pub(super) fn rows_beyond_allowance(&self) -> u64 {
-        let old = self.old();
+        let (old, State { hot, cold, .. }) = (self.old(), &self.state);
         let is_large = old.rows >= LAG_MAX.0 && old.time.is_some_and(|time| time > LAG_MAX.1);
-        if old.has_unstated && is_large { old.rows } else { 0 }
+        let Some(cost) = self.pace.cost.filter(|_| old.has_unstated && is_large) else { return 0 };
+        let (mut rows, mut span_ms) = (0, 0);
+        for leaf in cold.leaves.iter().filter(|leaf| hot.later.has(&leaf.rows)) {
+            rows += leaf.rows.end - leaf.rows.start - 1;
+            span_ms += leaf.dated.map_or(0, |it| it.last - it.first);
+        }
+        let is_hopeless = !cost.carries(rows, span_ms) && hot.credit.is_flowing(cost, (self.pace.clock)());
+        if is_hopeless { old.rows } else { 0 }
     }
 
     /// Loses a quarter of them, for which the log has a gap already. It tells about how many pages that were.

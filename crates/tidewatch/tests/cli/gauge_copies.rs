@@ -214,3 +214,15 @@ fn known_issue_an_old_copy_that_starts_with_its_link_down_logs_no_row_of_its_fil
     assert_eq!(gauge.exit_code(), Some(0));
     assert!(!gauge.has_said("saved number 4"), "a row is logged twice");
 }
+
+#[test]
+fn a_new_spool_whose_file_corrects_the_logs_last_reading_signs_a_gap() {
+    let (site, command) = (Site::start(), format!("{GAUGE} --file rows.csv"));
+    for level in [1, 9] {
+        site.shell("rm -rf spool");
+        site.write("rows.csv", &format!("time=1700000000,level=1\ntime=1700000060,level={level}\n"));
+        site.run(&command, "");
+    }
+    let log = site.run("tail --once --from 0 --json", "");
+    assert_eq!(Vec::from_iter(log.lines().map(|it| it.contains("\"gap\""))), [false, false, true, false]);
+}

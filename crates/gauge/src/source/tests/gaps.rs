@@ -213,3 +213,27 @@ fn a_line_that_passes_for_a_header_or_has_no_digit_leaves_a_gap_and_a_prompt_doe
         assert_eq!(stored("columns = 'level,battery'", &["level=1", line]), expected, "{line}");
     }
 }
+
+#[test]
+fn a_footer_that_one_download_lacks_counts_again_and_one_that_two_lack_does_not() {
+    let ending = |cut: &[usize]| {
+        let end = |nth| if cut.contains(&nth) { "" } else { "END 9\n" };
+        let texts = Vec::from_iter((1..=8).map(|nth| format!("@{nth},{nth}\n{}", end(nth))));
+        downloaded(&Vec::from_iter(texts.iter().map(String::as_str)))
+    };
+    assert_eq!(ending(&[2]), "1 gap 2 3 gap 4 gap 5 gap 6 7 8");
+    assert_eq!(ending(&[2, 4]), "1 gap 2 3 gap 4 5 gap 6 gap 7 gap 8 gap");
+}
+
+#[test]
+fn a_title_or_a_footer_of_words_costs_a_rain_gauge_no_gap_after_the_first_download() {
+    for (title, footer) in [("Mill Weir\n", ""), ("", "END OF FILE\n")] {
+        let mut rig = Rig::new();
+        let gaps = [1, 2, 3].map(|nth| {
+            rig.write("rows", &format!("{title}time,level,rain\n@{nth},{nth},1\n{footer}"));
+            rig.read(false);
+            rig.heights().matches("gap").count()
+        });
+        assert!(gaps[0] > 0 && gaps[2] <= gaps[0], "{title}{footer}: {gaps:?}");
+    }
+}

@@ -236,3 +236,12 @@ fn known_issue_an_offset_that_is_removed_at_the_upgrade_signs_no_row_again() {
     spool.convert_by(Declaration::default().conversion());
     assert!(download(&mut spool, &Declaration::default(), &rows).is_empty(), "old rows are signed again");
 }
+
+#[test]
+#[should_panic(expected = "old rows are signed again")]
+fn known_issue_a_unit_that_is_removed_at_the_upgrade_signs_no_row_again() {
+    let (mut spool, rows) = (open(&MemoryDisk::new()), [(1, 1), (2, 2), (3, 3)]);
+    download(&mut spool, &"level.unit = 'cm'".parse().unwrap(), &rows);
+    spool.convert_by(Declaration::default().conversion());
+    assert!(download(&mut spool, &Declaration::default(), &rows).is_empty(), "old rows are signed again");
+}

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 
+use super::super::credit::Moment;
 use super::*;
 
 /// Each spool has a folder of its own, and finds what the others have left of the disk.
@@ -88,7 +89,7 @@ fn one_that_has_given_way_signs_no_row_twice_and_takes_new_ones() {
     let all = Shared::new(1, 64 << 20);
     all.with(0, |spool| take(spool, 0..20_000, true).map(|()| drain(spool))).unwrap();
     let before = all.used();
-    while all.neighbours.make_room() {}
+    while all.neighbours.make_room(true) {}
     assert!(all.used() < before / 3, "{} of {before} bytes", all.used());
     all.with(0, |spool| take(spool, 0..20_010, true)).unwrap();
     assert!(all.with(0, drain).into_iter().eq(20_000..20_010));
@@ -125,4 +126,32 @@ fn a_gauge_that_never_catches_up_loses_its_oldest_rows_and_stops_no_other() {
     assert!(all.with(1, drain).into_iter().eq(0..10_000));
     let left = all.with(0, |spool| spool.counts().old.rows);
     assert!((old / 4..old).contains(&left), "{left} of {old} rows are left");
+}
+
+/// Whether a spool loses rows when another finds the disk full, once it has set back 10,000 that are so many seconds apart.
+fn loses_rows(apart_s: i32, prepare: impl FnOnce(&Shared, &dyn Fn(usize))) -> bool {
+    let all = Shared::new(2, 64 << 20);
+    let lag = |nth| {
+        all.with(nth, |spool| {
+            spool.allow(std::num::NonZeroU32::new(60));
+            give(spool, message((0..10_000).map(|it| row(it * apart_s, 1, true)))).unwrap();
+            spool.hand_out(2048, false).unwrap().iter().for_each(|held| spool.settle(held));
+        })
+    };
+    lag(0);
+    prepare(&all, &lag);
+    let old = || all.with(0, |spool| spool.counts().old.rows);
+    let before = old();
+    assert!(before > 8_000, "{before} rows are set back");
+    while all.with(1, |spool| spool.make_room()).unwrap() {}
+    old() < before
+}
+
+#[test]
+fn no_row_is_lost_that_the_allowance_will_carry_or_in_an_outage_or_for_another_laggard() {
+    assert!(loses_rows(1, |_, _| {}));
+    assert!(!loses_rows(900, |_, _| {}), "an honest backlog");
+    assert!(!loses_rows(1, |_, lag| lag(1)), "another laggard");
+    let an_hour_on = || Moment { date: Moment::now().date + 3_600_000_000_000, ..Moment::now() };
+    assert!(!loses_rows(1, |all, _| all.with(0, |it| it.pace.clock = Box::new(an_hour_on))), "an outage");
 }
