@@ -172,9 +172,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn no_try_begins_beside_another_while_the_gateway_is_claimed() {
-        let turns = behind_dead_ones(0).await;
-        let _claim = turns.claims.subscribe();
-        let tries = turns.take(&mut Standing::default(), async { turns.tries.receiver_count() }).await;
-        assert_eq!(tries, Some(1));
+        let (turns, mut sensor) = (Turns::default(), Standing::default());
+        let (_claim, other) = (turns.claims.subscribe(), turns.tries.subscribe());
+        assert!(timeout(TIMEOUT, turns.take(&mut sensor, async {})).await.is_err());
+        drop(other);
+        assert_eq!(turns.take(&mut sensor, async {}).await, Some(()));
     }
 }

@@ -227,13 +227,15 @@ fn a_footer_that_one_download_lacks_counts_again_and_one_that_two_lack_does_not(
 
 #[test]
 fn a_title_or_a_footer_of_words_costs_a_rain_gauge_no_gap_after_the_first_download() {
-    for (title, footer) in [("Mill Weir\n", ""), ("", "END OF FILE\n")] {
+    for (title, footer, expected) in
+        [("Mill Weir\n", "", "gap 1 gap 2 3"), ("", "END OF FILE\n", "1 gap 2 3")]
+    {
         let mut rig = Rig::new();
-        let gaps = [1, 2, 3].map(|nth| {
-            rig.write("rows", &format!("{title}time,level,rain\n@{nth},{nth},1\n{footer}"));
+        rig.declaration = "columns = 'time,rain'\nrain.period = '1m'".parse().unwrap();
+        for nth in 1..=3 {
+            rig.write("rows", &format!("{title}{},{nth}\n{footer}", 1_700_000_000 + 60 * nth));
             rig.read(false);
-            rig.heights().matches("gap").count()
-        });
-        assert!(gaps[0] > 0 && gaps[2] <= gaps[0], "{title}{footer}: {gaps:?}");
+        }
+        assert_eq!(rig.heights().replace("rain=", ""), expected);
     }
 }
