@@ -52,7 +52,7 @@ impl Machine {
         let vertices = || self.dag.slots(round).filter_map(|slot| self.dag.certified_vertex(slot));
         let bytes = |vertex: &Vertex| vertex.header().entry_bytes as usize;
         let (lanes, large) = (usize::from(params.lanes), body_bytes_max(params) * 3 / 4);
-        throttle.note_round(vertices().map(|it| bytes(it)).sum::<usize>() / lanes, crowded_bytes(params));
+        throttle.note_round(vertices().map(&bytes).sum::<usize>() / lanes, crowded_bytes(params));
         if 2 * vertices().filter(|it| bytes(it) >= large).count() > lanes {
             throttle.end_resuming();
         } else if 2 * vertices().filter(|it| it.is_crowded(params)).count() > lanes {
