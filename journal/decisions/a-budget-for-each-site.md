@@ -79,6 +79,9 @@ The parts were not switched off one by one, since each has its own kind of messa
 
 A valley with no sites is unchanged.
 
+Two simulated tests in `sites.rs` guard this. In the weather of `jitter_at_some_sites_does_not_multiply_what_crosses_the_backhauls` the old program has a ratio of 3.6, against a limit of 2.5.
+The valley of `correct_nodes_that_must_fetch_every_vertex_from_other_sites_can_afford_to` takes 16 s with no repayment, and 1.9 s with it.
+
 ## Jitter in a valley with no sites
 
 In one seed of 200 nodes, the same weather took a node's sending from 307 to 501 kB/s, and the p99 to 1.4 s. That is no storm.
