@@ -217,6 +217,7 @@ In the order of their writing: the later ones revise the earlier.
 | [fuller-rounds](fuller-rounds.md) | Why do larger vertices get authors dismissed, and would fewer offers help a starved author? |
 | [skimming](skimming.md) | Does a node need a step for every datagram? |
 | [fewer-ways](fewer-ways.md) | Can a round take fewer datagrams, and what is the work when cores are full? |
+| [bare-quorum-among-liars](bare-quorum-among-liars.md) | What do rounds wait for under lying authors, and how are the echoes of a bare quorum kept alike? |
 | [vacant-lanes](vacant-lanes.md) | Could a round go on with whichever lanes are well? |
 | [lying-homes](lying-homes.md) | Why did gauges stay with lying nodes in a slow log, and where do a siege's seconds go? |
 | [streams](streams.md) | Should readings travel outside the slots? |
