@@ -224,3 +224,5 @@ In the order of their writing: the later ones revise the earlier.
 | [the-shift-on-the-page](the-shift-on-the-page.md) | How does the page show past alerts and who answered them, and keep a node under 128 MB? |
 | [slowest-requests](slowest-requests.md) | Why did some reads take many seconds, and what is left of that? |
 | [waiting-at-the-closing](waiting-at-the-closing.md) | What may a follower read while it lacks a change of the roster, and why did one take 5 s to come? |
+| [tracing-real-nodes](tracing-real-nodes.md) | How does a real drill show where its time went, and does a simulator with stalls match it? |
+| [smaller-valleys](smaller-valleys.md) | Why did five nodes on modems, and 59 on links that turn long, miss the 3 s? |
