@@ -34,6 +34,14 @@ These are simulated, with 50 nodes and four seeds. *Jitter* is that weather. *Fa
 In that table and in the next run, the third cure also lengthened the wait for a living author, which we then took back.
 On 1,000 real nodes and the same machines, one run each, `rough-sites` went from 3.33 s, a stall of 1.5 s and six dismissals to 2.24 s, 0.5 s and two. Those two came together in the two oldest terms, as pleas bring about, and the six retries were added for them.
 
+The false throttle has since been mended at its source. On top of that, we took each cure as it was kept out by itself, in the six seeds of its test in `sim/tests/patience.rs`:
+
+| | Without it | With it |
+|---|--:|--:|
+| Authors follow: correct authors dismissed in *far half* | 7 | 3 |
+| Fewer pleas: the same in *far sites* | 12 | 0 |
+| The wait for a silent author: the bytes of timeout votes in *jitter*, against those of other votes | 2.8% | 0.8% |
+
 ## What failed
 
 | Tried | Result |
@@ -54,5 +62,3 @@ Those runs are a fair trial of pauses, though. In them the longer wait for livin
 ## What is left
 
 With half of the valley 200 ms from the rest, a calm round takes about ten such hops, and the p99 stays at 3.2 to 3.4 s with no dismissal. Authors that pause for half a second are still dismissed. With 40% of 160 simulated nodes pausing so every 1.3 s, that happened 25 times before these cures, at a p99 of 0.84 s.
-
-The false throttle has since been mended at its source, so following now matters mostly where nodes differ on the pace. We did not measure it alone again.

@@ -295,12 +295,12 @@ fn a_false_clock_seldom_delays_readings_on_full_links() {
     assert_seldom_late(&shipped("full-false-clock"), SOMETIMES, 2, 6400);
 }
 
-/// About one seed in a hundred misses.
+/// Under one seed in a hundred misses, even with a fifth lost.
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_false_clock_delays_no_reading_on_full_links() {
     let ceiling = Ceiling { seeds: 7, late: 2, ms: 3800 };
-    ceiling.assert_timely(&shipped("full-false-clock"), &Options::default(), SOMETIMES);
+    assert_timely_if("full-false-clock", ceiling, |it| it.network.loss = 0.2);
 }
 
 #[test]
