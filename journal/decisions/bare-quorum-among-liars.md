@@ -48,7 +48,29 @@ The ordering rule, the wire and all that is stored are as they were. The model c
 
 ## The figures
 
-The machine was shared and overloaded, so there are few seeds. Times are the p99 in seconds.
+Times are the p99 in seconds. These runs of `ambush` are of 1,000 real nodes, on one set of 40 machines whose hosts withheld 3 to 10% of their time.
+
+| | By seed | Correct authors dismissed |
+|---|--:|--:|
+| Unchanged | 25.8, 110, 11.6 | 13, 14, 6 |
+| With the other changes of that day, which end the false throttle | 6.6, 8.4, 7.2, 15.8 | 1, 12, 6, 7 |
+| And with these | 7.4, 5.9, 7.0, 6.6 | 4, 1, 1, 4 |
+
+**The aim of 3 s is missed, and most of the gain is that of the throttle's cure.** In the three runs of the last row that we read, the rounds in which the liars turn took 4.3 to 5.1 s, and the slowest readings waited 5 to 5.6 s until a correct node took them up.
+From ten seconds later, rounds took 0.5 to 2.2 s.
+
+These are simulated, with and without these changes, on a quiet machine. `worst` also voted for every other seal in the second column, as described below.
+
+| | Without | With |
+|---|--:|--:|
+| `ambush` on 136 nodes with stalls, twelve seeds: the median and the worst | 2.62, 3.4 | 2.22, 2.6 |
+| A node's kB/s there | 520 to 653 | 560 to 817 |
+| The same valley with no liars, six seeds | 0.37 to 0.40 | 0.37 to 0.41 |
+| `lying-sites`, six seeds | 0.60 to 0.65 | 0.59 to 0.66 |
+| `captives`, six seeds. The second figure is with the old `worst` | 1.4 to 1.6 | 1.1 to 1.6 |
+| 26 rows of `benchmarks/authors.py`, in three pairs of seeds | 2.22, 2.24, 2.39; 39 of 156 miss | 2.17, 2.16, 2.34; 32 miss |
+
+The sniper's and the siege's rows, `rip` and `small-lurk` changed by less than their seeds differ. The rest are earlier drafts, on an overloaded machine.
 
 | | Before | After | |
 |---|--:|--:|---|
@@ -56,10 +78,10 @@ The machine was shared and overloaded, so there are few seeds. Times are the p99
 | 136 real nodes, three of which are paused at any time, 20 s | 5.7, 3.6 | 3.4, 4.1, 3.9 | Drafts, on different seeds. The longest stall: 3.3 and 1.8 s, against 1.8, 1.4 and 1.5 |
 | 34 simulated nodes on longer paths, 16 s, three seeds | 5.2, 4.4, 4.3 | 4.0, 3.2, 3.3 | A draft |
 | The 22 small rows of `benchmarks/authors.py`, four seeds | 2.26; 20 of 88 miss | 2.21; 15 miss | A draft. `small-foresight` 4.4 to 3.3, `small-siege` 3.1 to 2.7, `small-sniper` the same |
-| 1,000 real nodes | 17.8, 55.6, 3.3 | 4.1, 13.2, 18.4 | Drafts. **No gain is shown.** The last two runs fell into the false throttle, on hosts that withheld 11 to 14% of their time |
+| 1,000 real nodes | 17.8, 55.6, 3.3 | 4.1, 13.2, 18.4 | Drafts, which showed no gain. The last two runs fell into the false throttle, on hosts that withheld 11 to 14% of their time |
 
-In that draft `rip` rose from 4.0 to 4.4 s, and `small-lurk` from 2.2 to 2.6. It waited longer for dismissed authors' vertices, in any valley, and the shorter waits were not measured again.
-**A node sends up to a third more under `worst`,** since the shards that liars dropped are now pushed, while the liars' own vertices still hold the estimate of the yield down.
+In that draft `rip` rose from 4.0 to 4.4 s, and `small-lurk` from 2.2 to 2.6. It waited longer for dismissed authors' vertices, in any valley.
+**A node sends up to 40% more under `worst`,** since the shards that liars dropped are now pushed, while the liars' own vertices still hold the estimate of the yield down.
 
 | Alone | Without | With |
 |---|--:|--:|
@@ -71,13 +93,16 @@ The other five changes were measured only together. Each has a test of the behav
 
 ## The liars' answer
 
-Once only voters carry, it pays to vote for every other seal, which costs the liars little. `worst` now does. So above 128 nodes, two certificates with nearly the same signers show who the voters are, whoever signed in between.
+Once only voters carry, it pays to vote for every other seal, which costs the liars little. [This patch](bare-quorum-among-liars-voting-liars.patch) teaches `worst` that. So above 128 nodes, two certificates with nearly the same signers show who the voters are, whoever signed in between.
 
 | 136 real nodes, one run each | Median, ms | p99, ms | A round, ms |
 |---|--:|--:|--:|
 | Liars that cast no such votes | 762 | 2,335 | 543 |
 | Liars that do | 997 | 2,582 | 674 |
 | And the rule of two certificates | 808 | 2,267 | 551 |
+
+The patch is not applied. Against that rule, three runs of 1,000 real nodes took 7.9, 3.6 and 6.5 s, which is no worse than without it.
+**With sites it is the stronger attack, and that is open:** simulated `captives` took 2.3 to 5.2 s in six seeds, against 1.1 to 1.6. By reading, sites took such liars for carriers before these changes too, but we did not run that.
 
 That rule is not for smaller valleys or for sites, where the nearest nodes often sign alike. **A liar that is a root aggregator could still defeat it,** by making each certificate itself with other liars' votes in it. Routes would then be as they were before. No liar of ours plays that.
 
@@ -93,7 +118,7 @@ That rule is not for smaller valleys or for sites, where the nearest nodes often
 
 ## What is left
 
-- **The first seconds.** In one run of 1,000 nodes the first round after the liars turned took 6.9 s, and it was not traced. Nodes learn who votes only from certificates, so those rounds still take the fewest ways, and repeat their votes ever more slowly.
+- **The first seconds.** Among 1,000 nodes the first rounds after the liars turn mostly take 4 to 7 s, and that now decides the p99. Meanwhile nodes send little but sums and votes. We did not trace it further, and suspect this: nodes learn who votes only from certificates, so those rounds still take the fewest ways, and repeat their votes ever more slowly. **Try this first:** a node whose vote has failed twice takes the quorum for bare.
 - **Censors are found by rounds that have been logged,** which takes a lag longer than looking at their vertices would.
 - **A vertex that is released just as its author is dismissed** still splits the slot.
 - **`sniper` gains nothing,** since its authors are frozen before they write.
