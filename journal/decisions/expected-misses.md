@@ -81,3 +81,4 @@ Both turned red after [the cures for weather](slow-is-not-dead.md) and other cha
 The first had gone over its ceiling by chance, and was within it after the next change. Its test is unchanged.
 The second no longer missed in its 127 seeds, which was luck and no cure. Its expected failure now has 20% loss, where seed 4 takes 6.8 s, and `a_false_clock_seldom_delays_readings_on_full_links` still holds the file itself.
 We chose that loss after seeing the seed. A tenth more gauges brought no miss in 36 seeds, so the test is as likely as before to pass by luck at the next change of timing.
+A second reader, a model, found that change as strict: the ceiling and the seeds are the same, a fifth lost is within the promise, and the file as it is still has its own test.

@@ -1,6 +1,6 @@
 //! What correct nodes did in a drill, as seen from just outside the protocol.
 //!
-//! A [`tap`] around each node's engine hands over a [`Slip`] a few times a second, and each machine adds those to its
+//! A `tap` around each node's engine hands over a [`Slip`] a few times a second, and each machine adds those to its
 //! [`Trace`]. It is evidence of where the time went, and of no promise: the verdict never rests on it.
 
 mod kind;
@@ -93,7 +93,7 @@ pub struct Passage {
     pub began: Moment,
     /// The milliseconds from then to each [`Phase`], or the largest number if it was not seen.
     pub phases: [u16; Phase::ALL.len()],
-    /// How it spent the time until the seal, as in [`Spent`], in ten thousandths.
+    /// How it spent the time until the seal, as in `Spent`, in ten thousandths.
     pub shares: [u16; 4],
     /// Whether it asked for shards.
     pub has_asked: bool,
