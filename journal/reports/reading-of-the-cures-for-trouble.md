@@ -43,3 +43,5 @@ The authors' lists name every test whose assertions or inputs were changed or de
 The two tests of queues follow a change in the program. Above 48 nodes, a delay that stays within a sixteenth and loses few probes is taken for a longer path before it can count as a queue. One survey used to count it at first. A simulated valley of 130 nodes still tests that full backhauls throttle every node.
 
 Seven planted bugs in `ballot.rs` and `false-crowd-excuses-for-ever` were rewritten as well. By reading, each still plants the fault that it names. The seven were not run again by their author, and the reader ran none of the nine, so it has not seen their tests catch them.
+
+One more test changed during the reading, in `31a37420`, and was on no list. The expected failure `known_issue_a_false_clock_delays_no_reading_on_full_links` now runs with 20% loss, which was chosen after a seed was seen to miss. Its ceiling is the same. It therefore no longer shows a miss in the scenario as it is shipped, which [the note on expected misses](../decisions/expected-misses.md#two-that-new-timers-dealt-anew) says itself.
