@@ -10,4 +10,4 @@ Status: fixed, but for the time in which the link is too narrow. Our own simulat
 
 **The tests.** `after_full_backhauls_all_nodes_resume_slowly_and_give_3_s_again_within_ten`, `jitter_between_sites_throttles_no_node`, and the scenario `mesh/full-backhauls`.
 
-**The cost.** Any stall of 3 s is followed by some seconds of one round at a time, and a second stall within 30 s by 30 s of that.
+**The cost.** Any stall of 3 s is followed by some seconds of one round at a time, and a second stall within 30 s by 30 s of that. On long paths that [slows the recovery from an outage](../decisions/resuming-after-a-stall.md#long-paths-pay-for-it) by up to 20 s, which is open.

@@ -70,6 +70,20 @@ These are single runs on 40 machines. The second column has the budgets too, and
 The backlog of `full-backhauls` was gone 9 s after the links had widened, so that aim is met with little to spare.
 `dark-sites` got slower in the surge, in which no node was throttled. The busiest machine was 92% busy against 74%, and nodes waited for a core for 45% of the time against 30%. That points to the hosts, but one pair on different machines cannot show it.
 
+## Long paths pay for it
+
+An independent test of the finished change found a regression, which is open. All our trials had paths of 5 to 25 ms, where a round takes a third of a second. We had reckoned the cost of a needless resumption in rounds, and long paths make each of those take seconds.
+
+| A cut of 4 s between sites, with no cap. One run each | Before | After |
+|---|--:|--:|
+| 49 real nodes, 300 to 400 ms each way: p99 | 10.2 s | **16.4 s** |
+| Until readings took their usual time again | 7 s | **27 s** |
+| 52 simulated nodes, 40 to 120 ms, two cuts: p99 | 6.2 s | **9.2 s** |
+
+On paths of 5 to 25 ms it costs 1.5 s. By the code, a stall alone holds the rounds and shrinks the vertices, and those grow by the round, not by the second.
+The likely cure is to keep the common start and to end it on evidence. Authors survey meanwhile, so one that finds no queue in two surveys could write at full size at once, and large vertices already end the resumption for all.
+A backlog too small for those would need a further sign, and the held rounds of long paths might overlap as far as the least round trip explains. Neither is tried, and both must still pass `full-backhauls`, which has 1 s to spare.
+
 ## What is left
 
 - **While the links are narrow, nothing is saved.** With 400 nodes that need 12 Mbit/s, 14 is harmless and 9 stops the log, with any throttle. In the first two seconds, repeated offers take 8 to 10 Mbit/s by themselves. And the least vertices make a burst that overflows a queue of 250 ms.
