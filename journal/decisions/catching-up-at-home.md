@@ -77,3 +77,4 @@ A large site that was cut off, and not restarted, still fetches a short history 
 
 On 1,000 real nodes, two sites that had missed 160,000 entries were level after 42 s, against 54 s before, in one run each. Certificates across the middle fell from 60 to 14 Mbit/s in the worst second, and hellos with their answers rose from 23 to 86, since no queue held them back.
 Most of the history had arrived after 20 s, at a quarter of a node's link. What the last nodes waited for is not traced.
+Three further runs took 30 to 57 s, against 36 and 41 s on the same machines. So at that size the line has not been shown to gain any time.

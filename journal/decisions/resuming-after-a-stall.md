@@ -70,6 +70,17 @@ These are single runs on 40 machines. The second column has the budgets too, and
 The backlog of `full-backhauls` was gone 9 s after the links had widened, so that aim is met with little to spare.
 `dark-sites` got slower in the surge, in which no node was throttled. The busiest machine was 92% busy against 74%, and nodes waited for a core for 45% of the time against 30%. That points to the hosts, but one pair on different machines cannot show it.
 
+Later runs took turns on the same machines. The new program has all of that day's changes, and not only these.
+
+| p99, s | Before | After |
+|---|--:|--:|
+| `full-backhauls` | 21.8 | 1.2, **6.9**, 0.6 |
+| `backhauls` | 3.6 | 0.73, 0.66, 0.90 |
+| `dark-sites` | 1.7, 1.7 | 1.2, 1.1, 1.3 |
+| Its last node was level after | 36, 41 | 30, 40, **57** |
+
+So the slow `dark-sites` did not recur, and **the last node catches up no sooner than before.** In the run of `full-backhauls` that missed, headers of dismissed authors and then offers took 20 and 90 Mbit/s, and the backlog lasted 17 s.
+
 ## Long paths pay for it
 
 An independent test of the finished change found a regression, which is open. All our trials had paths of 5 to 25 ms, where a round takes a third of a second. We had reckoned the cost of a needless resumption in rounds, and long paths make each of those take seconds.
