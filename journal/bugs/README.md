@@ -542,6 +542,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Dead Modbus units held up live ones at a start, and at a gateway with one connection](bug-dead-modbus-units-hold-up-a-start.md)
 - [A revoked gauge, or one beyond its allowance, filled its fleet's disk](bug-one-gauge-fills-a-fleets-disk.md)
 - [An honest backlog was dropped on a full disk](bug-honest-backlog-dropped-on-a-full-disk.md)
+- [A gauge gave up on a spool that it had just filled](bug-gauge-gives-up-on-a-spool-it-has-just-filled.md)
 - [Live units on a slow Modbus line lost their polls](bug-slow-modbus-line-loses-polls.md)
 - [A title or a footer left a gap in every download](bug-titles-and-footers-leave-gaps-for-good.md)
 - [A new spool imported a correction of the last reading with no gap](bug-correction-of-the-last-reading-is-only-imported.md)

@@ -204,9 +204,8 @@ impl Gauge {
                 () = sleep_until(retry_at), if !is_idle || has_old => {
                     retry_at = Instant::now() + RETRY_PERIOD;
                     self.retry(inlet, &mut ahead).await?;
-                    // Only handing in the backlog makes room.
-                    if let Some(error) = inlet.no_room.take_if(|_| is_drained && !has_old && inlet.can_wait) {
-                        return Err(error.into());
+                    if is_drained && !has_old {
+                        self.give_up_if_empty(inlet)?;
                     }
                     if Instant::now() >= held_up_at {
                         held_up_at = Instant::now() + HELD_UP.1;
@@ -247,6 +246,12 @@ impl Gauge {
         }
         self.send_ahead(ahead).await;
         Ok(())
+    }
+
+    /// Only handing in a backlog makes room. A try on an empty spool may have stored a new one before it ran out.
+    fn give_up_if_empty(&self, inlet: &mut Inlet) -> io::Result<()> {
+        let is_empty = self.counts.waiting == 0 && self.counts.old.rows == 0;
+        inlet.no_room.take_if(|_| is_empty && inlet.can_wait).map_or(Ok(()), Err)
     }
 
     fn tell_held_up(&mut self, full: bool) {

@@ -227,6 +227,18 @@ fn a_gauge_that_began_on_a_full_disk_takes_its_room_once_there_is_some() {
     }
 }
 
+/// The spool holds so few rows that it is empty again before each try.
+#[test]
+fn a_file_passes_through_a_spool_that_it_fills_many_times() {
+    let site = Site::start();
+    Fault::Quota("spool", 120_000).set(&site);
+    let rows = (0..4_000).map(|nth| format!("time={},level=3\n", 1_700_000_000 + nth));
+    site.write("rows.csv", &String::from_iter(rows));
+    let output = on_bad_disk(&site, &format!("{GAUGE} --file rows.csv")).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(logged(&site, 4_000), ["3"; 4_000]);
+}
+
 #[test]
 fn readings_that_must_be_signed_again_are_handed_in_on_a_full_disk() {
     let mut site = Site::start();
