@@ -122,3 +122,10 @@ That rule is not for smaller valleys or for sites, where the nearest nodes often
 - **Censors are found by rounds that have been logged,** which takes a lag longer than looking at their vertices would.
 - **A vertex that is released just as its author is dismissed** still splits the slot.
 - **`sniper` gains nothing,** since its authors are frozen before they write.
+- **The rarest misses may have grown.** Two expected failures broke their ceilings once the seeds were dealt anew, so we ran both programs on many. They miss as often as before, but the worst seeds are slower, and we did not trace those.
+  We suspect the longer wait for a certificate. A cap of 3 s on it left the two slow seeds of the first test exactly as they were, and was not kept.
+
+| Without and with these changes | Seeds | Median, s | Misses | The four worst, s |
+|---|--:|--:|--:|--:|
+| `thaw` on round trips of 240 ms | 283; 281 | 2.6; 2.6 | 31; 24 | 8.2 to 9.6; 10.4 to 12.0 |
+| `tardy-starve` with 600 gauges and 20% loss | 117; 108 | 2.8; 2.8 | 37; 33 | 4.8 to 6.6; 7.9 to 10.8 |
