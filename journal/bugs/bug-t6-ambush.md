@@ -28,7 +28,7 @@ Neither rule applies to full vertices, so they are no defence against `ambush`. 
 Gauges also [stayed with their lying homes](../decisions/lying-homes.md) once the lag was over 0.9 s. That is mended, but the first readings after a betrayal are still late.
 
 Traces of 1,000 real nodes later showed that most long stalls were no work of the liars alone. Correct authors were dismissed for another lane's fault, a few different echoes cost an anchor, and late replies passed for a shared queue.
-[That entry](../decisions/bare-quorum-among-liars.md) has the cures, their tests and their costs.
+[That entry](../decisions/bare-quorum-among-liars.md) has cures that are not in the program, and says why.
 
 ## The test
 

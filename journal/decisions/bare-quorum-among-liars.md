@@ -1,5 +1,7 @@
 # What rounds wait for under lying authors
 
+**The changes below are not in the program.** [The patch](bare-quorum-among-liars.patch) has them with their tests, and `d961253d` ran with them. [The last section](#why-they-were-taken-out) says why.
+
 ## The problem
 
 `ambush` took 17.8 s at p99 on 1,000 real nodes with a third of a core each, and two thirds of a round passed after its own slots had closed. We had a twelfth of the nodes print each vertex, ticket, vote and certificate,
@@ -129,3 +131,18 @@ That rule is not for smaller valleys or for sites, where the nearest nodes often
 |---|--:|--:|--:|--:|
 | `thaw` on round trips of 240 ms | 283; 281 | 2.6; 2.6 | 31; 24 | 8.2 to 9.6; 10.4 to 12.0 |
 | `tardy-starve` with 600 gauges and 20% loss | 117; 108 | 2.8; 2.8 | 37; 33 | 4.8 to 6.6; 7.9 to 10.8 |
+
+## Why they were taken out
+
+Among 1,000 real nodes they took the mean p99 of `ambush` from 9.5 to 6.7 s. But together with [the gauges' new retries](smaller-valleys.md) they turned five simulated tests red, and at least one for a real cause.
+
+| Seven nodes on long paths | Before all cures | With them |
+|---|--:|--:|
+| `thaw` on round trips of 240 ms, about 150 seeds: the longest time to resume | 8.2 s | 12.0 s, and 15.4 s in its test, whose ceiling is 13 |
+| `pause-then-death`, 620 seeds: misses, and the mean p99 | 8; 2.50 s | 16; 2.50 s |
+
+In the first 100 seeds of `thaw`, the longest was 9.6 s without these changes, and 12.0 s with them and the old retries. We guessed that the old authors' longer wait for a certificate did it, but a cap of 3 s on that wait left every long miss just as it was. So the cause is not traced.
+The other three were expected failures. Two no longer missed in their seeds, and we did not look into the third.
+
+The gossip of a dismissed author's header also bypasses [the sites' budget](a-budget-for-each-site.md). It took up to 59 Mbit/s across the middle of `full-backhauls`.
+Each further change deals the simulator's seeds anew, and a run of those tests takes ten minutes of an idle machine. There was time for one, so we went back to the mix whose tests had run. The patch is worth another try, one rule at a time, with `thaw` as its first check.

@@ -70,7 +70,7 @@ These are single runs on 40 machines. The second column has the budgets too, and
 The backlog of `full-backhauls` was gone 9 s after the links had widened, so that aim is met with little to spare.
 `dark-sites` got slower in the surge, in which no node was throttled. The busiest machine was 92% busy against 74%, and nodes waited for a core for 45% of the time against 30%. That points to the hosts, but one pair on different machines cannot show it.
 
-Later runs took turns on the same machines. The new program has all of that day's changes, and not only these.
+Later runs took turns on the same machines. The new program was `d961253d`, which has the other cures too, and [some that were then taken out](bare-quorum-among-liars.md#why-they-were-taken-out).
 
 | p99, s | Before | After |
 |---|--:|--:|

@@ -61,4 +61,6 @@ Those runs are a fair trial of pauses, though. In them the longer wait for livin
 
 ## What is left
 
+**The cures may cost time under attack.** Simulated `large-siege` takes 2.4 to 3.1 s in five seeds, against 2.0 to 2.8 s in six without them. One seed of three of `full-ambush` took 5.6 s, against 3.1 at worst. We suspect that liars stretch the wait for a silent author, and have not isolated it.
+
 With half of the valley 200 ms from the rest, a calm round takes about ten such hops, and the p99 stays at 3.2 to 3.4 s with no dismissal. Authors that pause for half a second are still dismissed. With 40% of 160 simulated nodes pausing so every 1.3 s, that happened 25 times before these cures, at a p99 of 0.84 s.

@@ -31,6 +31,8 @@ Three forms on 59 nodes missed in all four seeds each, with median p99s of 5.0, 
 
 ## What was tried
 
+**The two bold rules are not in the program.** [The patch](smaller-valleys.patch) has them with their tests. They were [taken out with the cures for liars](bare-quorum-among-liars.md#why-they-were-taken-out), since the simulated tests had never run with them alone.
+
 The last column is a lighter form, with 16 nodes and 300 gauges, in eight seeds. Its second figure is the mean p99 of the seconds after the first trouble has passed.
 
 | Rule | Outcome | Seeds over 3 s; later p99 |

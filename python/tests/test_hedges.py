@@ -29,14 +29,3 @@ def test_a_helper_that_took_the_copy_outvotes_liars_that_call_the_log_stalled(
     now = 3.2
     race._choose(OWN, OWN)
     assert hedge.score == score
-
-
-def test_entries_that_need_no_helper_earn_the_budget_back() -> None:
-    hedge, liars, sluggish = hedges.Hedge(0.02), 1, 0.7
-    for _ in range(5):
-        hedge.charge(liars, 1, sluggish, [0.6])
-        hedge.judge(sluggish, [0.6], was_hedged=True, is_first=True)
-    spent_until = hedge.affordable_at(liars, 0)
-    hedge.charge(liars, 0, sluggish, [])
-    hedge.judge(sluggish, [], was_hedged=False, is_first=True)
-    assert hedge.affordable_at(liars, 0) < spent_until

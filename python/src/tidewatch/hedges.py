@@ -72,7 +72,6 @@ class Hedge:
         votes = sum(self._vote(waited, lag) for lag in lags)
         if not was_hedged and waited <= self.timeout:
             votes = 2
-            self._owed = max(self._owed - (self.score == _TRUSTED), 0)
         elif not is_first and (votes <= 0 or self.score == _TRUSTED):
             votes = min(votes, 0) - 1
         self.score = votes if votes < 0 and self.score == _TRUSTED else min(self.score + votes, _TRUSTED)

@@ -25,8 +25,6 @@ pub(super) struct Route {
     pub(super) is_alive: bool,
     /// Whether it has taken a copy, and not only held it.
     pub(super) has_taken: bool,
-    /// Whether it had room for all the sensor's entries when it last gave a lag.
-    pub(super) has_room: bool,
     misses: u32,
 }
 
@@ -47,7 +45,6 @@ impl Route {
             forecast: None,
             is_alive: false,
             has_taken: false,
-            has_room: false,
             misses: 0,
         }
     }

@@ -71,12 +71,6 @@ fn message_of(aggregate: Aggregate, check: Check) -> Message {
     }
 }
 
-/// Whether the first aggregators of a large valley without sites are drawn from its voters. A bare quorum needs every group's sum
-/// whole, and among liars some group of 1,000 nodes has too few working aggregators for that in one round of four.
-fn is_among_voters(cx: &Context) -> bool {
-    !cx.has_sites() && cx.params.nodes > ONE_HOP_NODES_MAX && cx.peers.is_bare(cx.params.quorum())
-}
-
 fn can_spare_a_fifth(cx: &Context) -> bool {
     cx.peers.voting() * 4 / 5 >= cx.params.quorum()
 }
@@ -177,7 +171,7 @@ impl Track {
         if self.attempts == 0 && is_thrifty(cx, statement) {
             aggregators.truncate(sample_size(cx.params.nodes).div_ceil(2));
         }
-        if (cx.has_sites() || is_among_voters(cx)) && self.attempts == 0 {
+        if cx.has_sites() && self.attempts == 0 {
             aggregators = self.first_aggregators(cx);
         }
         let is_one_level = self.route.is_one_group();
@@ -226,17 +220,13 @@ impl Track {
         }
     }
 
-    /// The aggregators at which a site's votes first meet, or a group's voters: as many of those as a sample usually has among liars.
+    /// The aggregators at which a site's votes first meet.
     fn first_aggregators(&self, cx: &Context) -> Vec<NodeId> {
         let carriers = self.route.all_aggregators(cx.me).filter(|&peer| cx.is_carrier(peer));
-        let count = match cx.has_sites() {
-            true => AGGREGATORS_OF_SITES,
-            false => (2 * sample_size(cx.params.nodes)).div_ceil(3),
-        };
-        carriers.take(count).collect()
+        carriers.take(AGGREGATORS_OF_SITES).collect()
     }
 
-    /// The root aggregators at which a valley's sites first meet, or the voters of a bare quorum.
+    /// The root aggregators at which a valley's sites first meet.
     fn first_roots(&self, cx: &Context) -> Vec<NodeId> {
         self.route.roots(0..4).filter(|&it| cx.is_carrier(it)).take(self.route.roots_each()).collect()
     }
@@ -298,10 +288,7 @@ impl Track {
         let is_first = cx.has_sites() && self.first_aggregators(cx).contains(&cx.me);
         self.exported = is_first.then(|| (aggregate.clone(), check));
         let (errand, message) = (errand(&aggregate.statement), message_of(aggregate, check));
-        let mut peers = match is_shared && attempt == 0 && is_among_voters(cx) {
-            true => self.first_aggregators(cx),
-            false => Vec::from_iter(self.route.fellows(cx.me).filter(|_| is_shared)),
-        };
+        let mut peers = Vec::from_iter(self.route.fellows(cx.me).filter(|_| is_shared));
         // Later attempts use a second sample of root aggregators, and their repeats go through all the others in turn.
         let further = self.route.further_roots(attempt).filter(|_| is_repeat);
         if cx.has_sites() {
@@ -313,8 +300,6 @@ impl Track {
             let mut roots = self.first_roots(cx).into_iter().chain(further);
             peers.extend(roots.by_ref().take(free));
             peers.extend(cx.affordable(errand, &message, crowd, roots));
-        } else if attempt < 2 && is_among_voters(cx) {
-            peers.extend(self.first_roots(cx).into_iter().chain(further));
         } else if !self.route.is_one_group() {
             peers.extend(self.route.roots(0..1 + usize::from(attempt > 1)).chain(further));
         }
@@ -331,9 +316,7 @@ impl Track {
     /// If every group brought this many votes, they would make a quorum with a little to spare.
     fn enough(&self, cx: &Context) -> usize {
         let live = self.live_members(cx);
-        let is_choosy = !cx.has_sites() && cx.peers.is_bare(cx.params.quorum());
-        let carriers = if is_choosy { cx.peers.voting() } else { cx.peers.active() };
-        ((live * cx.params.quorum()).div_ceil(carriers) + 1).min(live)
+        ((live * cx.params.quorum()).div_ceil(cx.peers.active()) + 1).min(live)
     }
 
     /// Whether an aggregate lacks so many votes that the best of the group's aggregates may be too small. The fewer
@@ -372,7 +355,7 @@ mod tests {
     /// A node of a busy valley, of which so many vote.
     fn node(nodes: usize, voting: u16) -> Context {
         let mut cx = Context { is_busy: true, ..Context::first_of(nodes, Time::ZERO) };
-        cx.peers.voted(&Signers::of(nodes, (0..voting).map(NodeId)), cx.params.quorum());
+        cx.peers.voted(&Signers::of(nodes, (0..voting).map(NodeId)));
         cx
     }
 
@@ -410,23 +393,6 @@ mod tests {
         assert_eq!(ways(&mut node(64, 43), &SEAL), [8; 3]);
         assert_eq!(ways(&mut Context { is_busy: false, ..node(64, 48) }, &SEAL), [8; 3]);
         assert_eq!(ways(&mut node(31, 31), &SEAL), [6; 3]);
-    }
-
-    #[test]
-    fn a_bare_quorums_first_votes_and_sums_go_to_voters_alone() {
-        let mut cx = node(130, 87);
-        for round in 1..20 {
-            let seal = Statement::Seal(Head { round, size: 0, root: [0; 32] });
-            let mut track = Track::new(&mut cx, &seal);
-            track.cast(&mut cx, &seal, VoteSignature([0; 48]));
-            let aggregators = reached(&mut cx);
-            assert!(aggregators.len() >= 5 && aggregators.last() < Some(&NodeId(87)), "{aggregators:?}");
-            let own = cx.keys.sign_vote(&seal.message(&cx.params));
-            track.add_vote(cx.now, cx.me, own);
-            track.send_aggregate(&mut cx);
-            let roots = reached(&mut cx);
-            assert!(roots.len() >= 5 && roots.last() < Some(&NodeId(87)), "{roots:?}");
-        }
     }
 
     /// It waited out two attempts at the liars, by when the valley had dismissed its correct authors.

@@ -25,9 +25,10 @@ impl Machine {
         let cx = &mut self.cx;
         if self.rejoin.is_recent(certificate.statement().topic()) {
             cx.peers.signed(&certificate.aggregate().signers, cx.now);
-            // Liars could pass for voters by votes that help no reading along.
-            if matches!(certificate.statement().topic(), Topic::Slots(..) | Topic::Seal(_)) {
-                cx.peers.voted(&certificate.aggregate().signers, cx.params.quorum());
+            // Liars could pass for carriers by votes that help no reading along.
+            if !cx.has_sites() || matches!(certificate.statement().topic(), Topic::Slots(..) | Topic::Seal(_))
+            {
+                cx.peers.voted(&certificate.aggregate().signers);
             }
             cx.bottleneck.absences.signed(certificate.statement().topic(), &certificate.aggregate().signers);
             self.health.turnout.record(certificate.statement(), &certificate.aggregate().signers, cx.now);

@@ -99,7 +99,7 @@ impl Machine {
     /// Casts and sends this node's votes, timeout votes included.
     pub(super) fn vote(&mut self) {
         let (cx, dag) = (&mut self.cx, &self.dag);
-        self.voter.vote(cx, dag, &mut self.broadcast, &mut self.safety);
+        self.voter.vote(cx, dag, &self.broadcast, &mut self.safety);
         self.voter.send(cx, dag, &self.safety, &mut self.aggregation, &self.ledger);
         let is_time_censored = self.ticker.is_censored(cx, dag, self.ledger.applied());
         let mut failed = self.blame.blamed(cx, dag, is_time_censored);

@@ -1,8 +1,7 @@
 //! What a node knows of its peers and of its own link. It steers whom to send to, and never what to believe.
 //!
 //! Nothing here judges how well a peer behaves. Traffic passes over a peer only if it has taken no part
-//! in the rounds at all, or has been caught forging, and goes round it if it leaves the votes to a bare quorum.
-//! Liars can therefore gain nothing by behaving for a while.
+//! in the rounds at all, or has been caught forging. Liars can therefore gain nothing by behaving for a while.
 
 pub(crate) mod absences;
 pub(crate) mod bottleneck;
@@ -24,8 +23,8 @@ use tidewatch_proof::{NodeId, Signers, Sites};
 
 use crate::Time;
 use crate::tuning::{
-    AGGREGATORS_OF_SITES, AUTHOR_TIMEOUT_MIN, BANNED_FOR, DRAWS_MAX, LIVE_FOR, ONE_HOP_NODES_MAX,
-    SILENT_CERTIFICATES, SILENT_FOR, UNLUCKY_ONE_IN,
+    AGGREGATORS_OF_SITES, AUTHOR_TIMEOUT_MIN, BANNED_FOR, DRAWS_MAX, LIVE_FOR, SILENT_CERTIFICATES,
+    SILENT_FOR, UNLUCKY_ONE_IN,
 };
 use crate::wire::message::{Hop, Message};
 
@@ -45,9 +44,8 @@ pub(crate) struct Peers {
     /// What a peer did before this no longer counts.
     stale_before: Option<Time>,
     active: usize,
-    /// The signers of the last few certificates, newest first, those of them that count as voters, and how many that is.
+    /// The signers of the last few certificates, and how many nodes they are in all.
     signers: VecDeque<Signers>,
-    voters: Option<Signers>,
     voting: usize,
     voting_sites: BTreeSet<usize>,
     /// When a shard or a certificate was last passed on to this node at home, and when a shard last came from another site.
@@ -69,7 +67,6 @@ impl Peers {
             stale_before: None,
             active: nodes,
             signers: VecDeque::new(),
-            voters: None,
             voting: nodes,
             voting_sites: BTreeSet::new(),
             fed_at_home: Time::ZERO,
@@ -152,25 +149,10 @@ impl Peers {
     }
 
     /// Counts the signers of a new certificate as voters.
-    ///
-    /// Liars could pass for voters by one vote in a few. But in a large valley without sites, two certificates have nearly the
-    /// same signers only if nobody else voted in time for either. Those are then the voters, whoever signed in between.
-    pub(crate) fn voted(&mut self, signers: &Signers, quorum: usize) {
-        self.signers.truncate(SILENT_CERTIFICATES - 1);
+    pub(crate) fn voted(&mut self, signers: &Signers) {
+        self.signers.truncate(SILENT_CERTIFICATES / 2 - 1);
         self.signers.push_front(signers.clone());
-        let union = |mut all: Signers, more: &Signers| {
-            all.union_with(more);
-            all
-        };
-        let is_large = self.sites.count() == 1 && self.heard_at.len() > ONE_HOP_NODES_MAX;
-        let alike = |(place, newer): (usize, &Signers)| {
-            let mut unions = self.signers.iter().skip(place + 1).map(|older| union(newer.clone(), older));
-            unions.find(|both| is_bare(both.count(), quorum))
-        };
-        let pair = self.signers.iter().enumerate().filter(|_| is_large).find_map(alike);
-        let latest = || self.signers.iter().take(SILENT_CERTIFICATES / 2).fold(signers.clone(), union);
-        let voters = pair.unwrap_or_else(latest);
-        (self.voting, self.voters) = (voters.count(), Some(voters));
+        self.voting = self.all().filter(|&peer| self.is_voter(peer)).count();
         let has_voter = |&site: &usize| self.sites.members(site).iter().any(|&peer| self.is_voter(peer));
         self.voting_sites = (0..self.sites.count()).filter(has_voter).collect();
     }
@@ -180,21 +162,22 @@ impl Peers {
         self.voting
     }
 
-    /// Whether to send through a peer. Liars can drop what they should pass on, which costs the valley little while
-    /// they vote. So once the quorum needs everyone, a site's voters alone carry for it, and all see those in the
+    /// Whether to send through a peer. Liars who own most of a site can cut off the rest, which costs the valley nothing while
+    /// the liars vote. So once the quorum needs everyone, a site's voters alone carry for it, and all see those in the
     /// certificates. A site with no voter may only be slow.
     pub(crate) fn is_carrier(&self, peer: NodeId, quorum: usize, now: Time) -> bool {
+        let is_choosy = self.sites.count() > 1 && self.is_bare(quorum);
         let is_idler = || !self.is_voter(peer) && self.voting_sites.contains(&self.sites.of(peer));
-        self.is_active(peer, now) && !(self.is_bare(quorum) && is_idler())
+        self.is_active(peer, now) && !(is_choosy && is_idler())
     }
 
     fn is_voter(&self, peer: NodeId) -> bool {
-        self.voters.as_ref().is_some_and(|it| it.contains(peer))
+        self.signers.iter().any(|it| it.contains(peer))
     }
 
     /// Whether a quorum of those voters needs even the few that are unlucky in each round.
     pub(crate) fn is_bare(&self, quorum: usize) -> bool {
-        is_bare(self.voting, quorum)
+        self.voting.saturating_sub(quorum) < self.voting / UNLUCKY_ONE_IN
     }
 
     /// How many nodes were active at the last certificate, this one included.
@@ -256,10 +239,6 @@ impl Peers {
     }
 }
 
-fn is_bare(voters: usize, quorum: usize) -> bool {
-    voters.saturating_sub(quorum) < voters / UNLUCKY_ONE_IN
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -269,33 +248,10 @@ mod tests {
         let (mut peers, now) = (Peers::new(25, NodeId(0)), Time::ZERO);
         peers.sites = Arc::new(Sites::numbered((0..25).map(|node| node / 10)));
         let carriers = |peers: &Peers| peers.all().filter(|&peer| peers.is_carrier(peer, 17, now)).count();
-        peers.voted(&Signers::of(25, (0..17).map(NodeId)), 17);
+        peers.voted(&Signers::of(25, (0..17).map(NodeId)));
         assert_eq!(carriers(&peers), 17 + 5, "the last site has no voter, and may only be slow");
-        peers.voted(&Signers::of(25, (2..19).map(NodeId)), 17);
+        peers.voted(&Signers::of(25, (2..19).map(NodeId)));
         assert_eq!(carriers(&peers), 25);
-    }
-
-    #[test]
-    fn so_do_the_voters_of_a_valley_with_no_sites() {
-        let (mut peers, now) = (Peers::new(25, NodeId(0)), Time::ZERO);
-        peers.voted(&Signers::of(25, (0..17).map(NodeId)), 17);
-        assert_eq!(peers.all().filter(|&peer| peers.is_carrier(peer, 17, now)).count(), 17);
-    }
-
-    /// Liars that voted for every other seal stayed relays, and the quorum did not seem bare.
-    #[test]
-    fn liars_that_vote_now_and_then_are_no_voters_in_a_large_valley() {
-        let voting = |nodes: u16, firsts: [u16; 4]| {
-            let mut peers = Peers::new(nodes.into(), NodeId(0));
-            for first in firsts {
-                let quorum = usize::from(2 * nodes / 3 + 1);
-                let signers = (first..).take(quorum).map(|it| NodeId(it % nodes));
-                peers.voted(&Signers::of(nodes.into(), signers), quorum);
-            }
-            peers.voting()
-        };
-        assert_eq!([voting(301, [0, 100, 0, 200]), voting(301, [0, 100, 50, 200])], [201, 301]);
-        assert_eq!(voting(100, [0, 33, 0, 66]), 100);
     }
 
     /// The next vertices went through the dead author, until eight certificates had come without it.

@@ -169,15 +169,9 @@ impl Timers {
         (self.author_timeout() + self.vertex_timeout()) / 2
     }
 
-    /// From its echoes of a round until it times out because they have brought no certificate. That blames every author
-    /// for one lane's fault, so it leaves time to dismiss a new author first, and to sign the other lanes apart.
+    /// From its echoes of a round until it times out because they have brought no certificate.
     pub(crate) fn certificate_timeout(&self) -> Time {
-        self.first_certificate_timeout() + self.apart_timeout()
-    }
-
-    /// How long that takes.
-    pub(crate) fn apart_timeout(&self) -> Time {
-        self.vertex_timeout() + self.split_timeout()
+        ((self.vertex_timeout() + self.split_timeout()) * 2).max(self.first_certificate_timeout())
     }
 
     /// The same in an author's first rounds, where most splits are: time for the last node to get a vertex, and to vote.

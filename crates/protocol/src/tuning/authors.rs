@@ -12,13 +12,6 @@ pub(crate) const CANDIDATES: f64 = 16.0;
 /// won every lane would keep them. They are long, because one election in three hands a lane to a liar.
 pub(crate) const TERM_MS: u64 = 600_000;
 
-/// The most retries for which slow votes put off the echo of a term's first vertex. A living author has as many to spare.
-pub(crate) const RIVAL_RETRIES_MAX: u32 = 3;
-
-/// A dismissed author's vertex is waited for this many retries from its last shard before the dismissal. The anchor that
-/// a split slot needs takes several times as long.
-pub(crate) const ORPHAN_RETRIES: u32 = 3;
-
 /// For this many rounds after an author showed a false vertex, only its certified ones count as likely.
 pub(crate) const DISTRUST_ROUNDS: Round = 64;
 

@@ -73,10 +73,6 @@ pub(crate) const REPAIR_BURSTS_BYTES: f64 = 10e6;
 /// charged eightfold, which makes this about 2 kB of them.
 pub(crate) const CERTIFICATES_BURST_BYTES: f64 = 16e3;
 
-/// The bursts of 333 liars would still hold up a link of 50 Mbit/s for a tenth of a second. So once all probes together have
-/// drawn this much, each gets only one of the certificates that it lacks.
-pub(crate) const PROBES_BURST_BYTES: f64 = 32e3;
-
 /// The copies of the log that a peer may need. With a fifth lost, and the charge for each repeated request, a fetch
 /// costs nearly two, and it cannot be spread quite evenly over the peers.
 pub(crate) const LOG_COPIES: f64 = 3.0;

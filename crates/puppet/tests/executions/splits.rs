@@ -1,10 +1,10 @@
 //! Echoes that are split between two authors. Where every node that is up is needed, one stray echo sinks a round.
 
-use tidewatch_proof::{Round, VoteSignature};
+use tidewatch_proof::VoteSignature;
 use tidewatch_protocol::message::Message;
 use tidewatch_protocol::order::OVERLAP;
 use tidewatch_protocol::vote::{Stage, Statement};
-use tidewatch_puppet::{PARAMS, Puppet, head, slot, timeout_vote};
+use tidewatch_puppet::{PARAMS, Puppet, slot, timeout_vote};
 
 use crate::{FAILED, JOINED, NEXT, certify_round, elected, entered, has_voted_timeout, wait_until, written};
 
@@ -77,67 +77,4 @@ fn a_slot_is_given_up_soon_only_if_stray_echoes_leave_it_no_quorum() {
         let has_failed = [0, 1].map(|lane| node.has_signed(&timeout_vote(slot(round, lane), 0)));
         assert_eq!(has_failed, [is_given_up, false], "{up} peers are up");
     }
-}
-
-/// The node could sign nothing until the last lane came, and was by then bound to an author that had lost.
-#[test]
-fn no_echo_is_cast_before_the_round_can_be_signed() {
-    let mut node = entered();
-    node.propose((slot(NEXT, 0), 0), Puppet::body(NEXT, &[]));
-    node.wait_ms(PARAMS.pace_ms.into());
-    node.dismiss(slot(FAILED, 0));
-    node.elect(0);
-    let digests =
-        [(0, 1), (1, 0)].map(|(lane, term)| node.propose((slot(NEXT, lane), term), Puppet::body(NEXT, &[])));
-    wait_until(&mut node, |node| node.vote(Stage::Echo, slot(NEXT, 0)).is_some());
-    assert_eq!(node.vote(Stage::Echo, slot(NEXT, 0)), Some(Some(digests[0])));
-}
-
-/// A node that has sealed rounds whose certificates each came so long after its echoes, and the round that it has entered.
-fn after_votes_of(ms: u64) -> (Puppet, Round) {
-    let (mut node, last) = (Puppet::serving(JOINED), NEXT + 2 * OVERLAP);
-    for first in (NEXT..last).step_by(OVERLAP as usize) {
-        let echoes = Vec::from_iter((first..first + OVERLAP).map(|round| {
-            wait_until(&mut node, |node| node.status().round >= round);
-            let propose = |lane| (lane, Some(node.propose((slot(round, lane), 0), Puppet::body(first, &[]))));
-            Statement::Slots { stage: Stage::Echo, round, choices: (0..PARAMS.lanes).map(propose).collect() }
-        }));
-        node.wait_ms(ms);
-        echoes.into_iter().for_each(|statement| node.certify(statement));
-        node.certify(Statement::Seal(head(first + OVERLAP - 1, &[])));
-    }
-    wait_until(&mut node, |node| node.status().round >= last);
-    (node, last)
-}
-
-/// After one slow vote all lanes timed out together, so a split election cost four correct authors their terms.
-#[test]
-fn an_old_author_is_not_blamed_together_with_a_new_one_for_a_missing_certificate() {
-    let (mut node, round) = after_votes_of(3_000);
-    node.dismiss(slot(round - OVERLAP, 0));
-    node.elect(0);
-    [(0, 1), (1, 0)]
-        .into_iter()
-        .for_each(|(lane, term)| _ = node.propose((slot(round, lane), term), Puppet::body(round, &[])));
-    wait_until(&mut node, |node| node.vote(Stage::Echo, slot(round, 0)).is_some());
-    let has_blamed =
-        |lane, term| move |node: &Puppet| node.has_signed(&timeout_vote(slot(round, lane), term));
-    wait_until(&mut node, has_blamed(0, 1));
-    let waited = wait_until(&mut node, has_blamed(1, 0));
-    assert!(waited > node.status().patience.late_ms, "{waited} ms");
-}
-
-/// A bare quorum of 1,000 nodes has one that hears of the best ticket several round trips after the rest.
-#[test]
-fn slow_votes_put_off_the_echo_of_a_new_author_but_only_by_a_few_round_trips() {
-    let [quick, slow] = [0, 3_000].map(|ms| {
-        let (mut node, round) = after_votes_of(ms);
-        node.dismiss(slot(round - OVERLAP, 0));
-        node.elect(0);
-        [(0, 1), (1, 0)]
-            .into_iter()
-            .for_each(|(lane, term)| _ = node.propose((slot(round, lane), term), Puppet::body(round, &[])));
-        wait_until(&mut node, |node| node.vote(Stage::Echo, slot(round, 0)).is_some())
-    });
-    assert!((2 * quick..4 * quick).contains(&slow), "{quick} and {slow} ms");
 }

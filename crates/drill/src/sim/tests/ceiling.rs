@@ -34,11 +34,24 @@ impl Ceiling {
         );
     }
 
-    fn hold(self, mut misses: Vec<u32>) {
+    /// Asserts the ceiling's shares on so many times its seeds, and then the promise. That is for a miss that is too
+    /// frequent to be judged by a few seeds.
+    pub(super) fn assert_timely_times(self, times: usize, scenario: &Scenario, options: &Options) {
+        let late = misses(scenario, options, 1..self.seeds * times as u64 + 1);
+        self.hold_times(times, late.iter().map(worst_figure).collect());
+        assert!(late.is_empty(), "a promise of time is missed: {}", late[0]);
+    }
+
+    fn hold(self, misses: Vec<u32>) {
+        self.hold_times(1, misses);
+    }
+
+    fn hold_times(self, times: usize, mut misses: Vec<u32>) {
         misses.sort_unstable_by(|a, b| b.cmp(a));
-        let is_within = misses.iter().zip([2 * self.ms, self.ms]).all(|(&took, most)| took <= most);
+        let over = |ms| misses.iter().filter(|&&took| took > ms).count();
+        let is_within = over(2 * self.ms) == 0 && over(self.ms) <= times;
         println!("these are the misses, in milliseconds: {misses:?}");
-        assert!(misses.len() <= self.late && is_within, "a known miss has grown");
+        assert!(misses.len() <= self.late * times && is_within, "a known miss has grown");
     }
 }
 

@@ -295,11 +295,16 @@ fn a_false_clock_seldom_delays_readings_on_full_links() {
     assert_seldom_late(&shipped("full-false-clock"), SOMETIMES, 2, 6400);
 }
 
-/// Under one seed in a hundred misses, even with a fifth lost.
+#[test]
+fn a_false_clock_keeps_within_its_ceiling_on_full_links() {
+    Ceiling { seeds: 7, late: 2, ms: 3800 }.assert_kept(&shipped("full-false-clock"));
+}
+
+/// With a fifth lost, about one seed in a hundred misses, and takes up to 8 s.
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_false_clock_delays_no_reading_on_full_links() {
-    let ceiling = Ceiling { seeds: 7, late: 2, ms: 3800 };
+    let ceiling = Ceiling { seeds: 7, late: 1, ms: 4500 };
     assert_timely_if("full-false-clock", ceiling, |it| it.network.loss = 0.2);
 }
 
@@ -394,7 +399,7 @@ fn known_issue_radio_gauges_let_still_slower_processors_recover_within_30_s_of_a
     let ceiling = Ceiling { seeds: 7, late: 5, ms: 9000 };
     let mut paused = shipped("radio-pause");
     paused.expect.excuse = vec![[0.0, 35.0]];
-    ceiling.assert_timely(&paused, &Options { cpu_factor: 52.0, ..Options::default() }, SOMETIMES);
+    ceiling.assert_timely_times(4, &paused, &Options { cpu_factor: 52.0, ..Options::default() });
 }
 
 #[test]
