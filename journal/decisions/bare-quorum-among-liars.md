@@ -142,7 +142,7 @@ Among 1,000 real nodes they took the mean p99 of `ambush` from 9.5 to 6.7 s. But
 | `pause-then-death`, 620 seeds: misses, and the mean p99 | 8; 2.50 s | 16; 2.50 s |
 
 In the first 100 seeds of `thaw`, the longest was 9.6 s without these changes, and 12.0 s with them and the old retries. We guessed that the old authors' longer wait for a certificate did it, but a cap of 3 s on that wait left every long miss just as it was. So the cause is not traced.
-The other three were expected failures. Two no longer missed in their seeds, and we did not look into the third.
+The other three were expected failures. Two no longer missed in their seeds, and the third is the second row of the table above.
 
 The gossip of a dismissed author's header also bypasses [the sites' budget](a-budget-for-each-site.md). It took up to 59 Mbit/s across the middle of `full-backhauls`.
 Each further change deals the simulator's seeds anew, and a run of those tests takes ten minutes of an idle machine. There was time for one, so we went back to the mix whose tests had run. The patch is worth another try, one rule at a time, with `thaw` as its first check.
