@@ -128,3 +128,14 @@ A reading's datagrams cost as much as its signature, and fewer would take less p
 Without AVX-512, signatures take about 4 µs each, and a node in the small flood needs about 100 ms/s before its disk and HTTP. At a seventh of a core the machines were 95% busy, and a typical reading took 1.4 s just to reach a node. No saving that we found closes that gap.
 
 The hosts matter more than all of these changes. At a fifth of a core, the unchanged program took 2.9 s on a day when they withheld 4%.
+
+## Release builds against `48088cfe`
+
+A quiet machine of 32 cores ran release builds of `48088cfe` and `d961253d` in turn, three times each. The second has the trace and all cures for trouble too, and the drill's own cost counts in both.
+**The two programs' ranges overlap in every figure,** so at these sizes the release build shows neither the saving nor a loss.
+
+| | p99, s: before | after | A node's CPU, ms/s: before | after |
+|---|--:|--:|--:|--:|
+| `valley`, 100 nodes | 0.43, 0.43, 0.43 | 0.42, 0.42, 0.44 | 151, 150, 156 | 151, 149, 160 |
+| `moving-flood`, 200 nodes | 4.1, 2.8, 2.7 | 2.7, 2.5, 3.2 | 123, 117, 119 | 116, 116, 118 |
+| `smoke`, 7 nodes | 0.24, 0.26, 0.29 | 0.28, 0.25, 0.26 | 182, 163, 200 | 181, 191, 179 |
