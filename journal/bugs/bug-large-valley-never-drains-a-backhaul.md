@@ -1,6 +1,6 @@
 # A valley of 1,000 nodes never drained a backhaul that had once been full
 
-Status: partly fixed. Little is saved while the link is too narrow, and one run of four took 17 s to recover. Our own simulation of 1,000 nodes found it.
+Status: partly fixed. Little is saved while the link is too narrow. Our own simulation of 1,000 nodes found it.
 
 **How it showed.** After 10 s of narrow backhauls, 1,000 real nodes kept wide ones full for the rest of the run, and readings waited 22 s. In other runs most nodes were throttled with no full link at all.
 

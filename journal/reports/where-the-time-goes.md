@@ -58,73 +58,74 @@ So the slow runs are not slow in their tails. The median node waits, for peers i
 
 ## After the cures
 
-The cures are [a budget for each site](../decisions/a-budget-for-each-site.md), [resuming after a stall](../decisions/resuming-after-a-stall.md), [patience with slow authors](../decisions/slow-is-not-dead.md),
-[a bare quorum's echoes and relays](../decisions/bare-quorum-among-liars.md) and [cheaper readings](../decisions/cheaper-readings.md). Each of those entries has the gains of its own changes, and what failed.
+The cures are [a budget for each site](../decisions/a-budget-for-each-site.md), [resuming after a stall](../decisions/resuming-after-a-stall.md), [patience with slow authors](../decisions/slow-is-not-dead.md) and [cheaper readings](../decisions/cheaper-readings.md).
+Each of those entries has the gains of its own changes, and what failed. `48470260` has them all, and its protocol is the one that was kept.
+`d961253d` also has [cures for liars](../decisions/bare-quorum-among-liars.md) and [new retries for gauges](../decisions/smaller-valleys.md), which were taken out again.
 
-These are all runs of `d3f29e16` and `d961253d`, with seeds 1 to 3. The programs shared machines and mostly took turns, but the figures in brackets are the first table's, from other machines. The old runs of `ambush` and the flood came ten minutes before the new ones, and those of `ambush` on other machines of the same set.
-The hosts withheld 1 to 6% of the time. Every reading was saved, and no log forked.
+These are all runs of the three programs, on seeds from 1 up. **Only some took turns on the same machines:** `d3f29e16` did with `48470260` in `ambush` and the flood, and with `d961253d` in the others.
+The figures in brackets are the first table's. The hosts withheld 1 to 7% of the time. Every reading was saved, and no log forked.
 
-| p99, s | Before | After | Aim | |
-|---|--:|--:|--:|---|
-| `valley` | (0.62), 0.61, 0.65 | 0.64, 0.63, 0.62 | no worse | met |
-| `ten-sites` | (0.55) | 0.53, 0.55, 0.55 | 1 | met |
-| Its busiest backhaul, Mbit/s | (12.3) | 12.4, 10.6, 12.3 | 14 | met |
-| `backhauls` | (1.3), 3.6 | 0.73, 0.66, 0.90 | 1 | met |
-| `dark-sites` | (1.5), 1.7, 1.7 | 1.2, 1.1, 1.3 | 3 | met |
-| Until the sites that came back were level, s | (54), 36, 41 | 30, 40, 57 | | no gain |
-| `rough-sites` | (3.3), 2.3, 5.6 | 2.3, 2.2, 2.3 | 3 | met |
-| Its worst 2 s of traffic, over the calm rate | (4.2), 5.1, 3.7 | 1.9, 1.8, 1.6 | 2 | met |
-| `full-backhauls`, from 10 s after the links are wide again | (22), 22 | 1.2, **6.9**, 0.64 | 3 | missed in one run |
-| `moving-flood`, at 0.19 of a core | 3.1, 3.0, 4.9 | 2.0, 2.1, 2.7 | 3 | met on these hosts |
-| `ambush` | 26, 110, 12 | **3.7, 3.6, 5.0** | 3 | missed |
+| p99, s | Before | Kept | Aim | | With what was taken out |
+|---|--:|--:|--:|---|--:|
+| `valley` | (0.62), 0.61, 0.65 | 0.73, 0.60, 0.65 | no worse | met in the median | 0.64, 0.63, 0.62 |
+| `ten-sites` | (0.55) | 0.55, 0.56 | 1 | met | 0.53, 0.55, 0.55 |
+| Its busiest backhaul, Mbit/s | (12.3) | 11.2, 11.0 | 14 | met | 12.4, 10.6, 12.3 |
+| `backhauls` | (1.3), 3.6 | 0.70, 0.70, 0.75 | 1 | met | 0.73, 0.66, 0.90 |
+| `dark-sites` | (1.5), 1.7, 1.7 | 1.3, 1.4, 1.2 | 3 | met | 1.2, 1.1, 1.3 |
+| Until the sites that came back were level, s | (54), 36, 41 | 44, 31, 38 | | no gain | 30, 40, 57 |
+| `rough-sites` | (3.3), 2.3, 5.6 | 2.2, 2.3, 2.2 | 3 | met | 2.3, 2.2, 2.3 |
+| Its worst 2 s of traffic, over the calm rate | (4.2), 5.1, 3.7 | 1.8, 1.8, 1.7 | 2 | met | 1.9, 1.8, 1.6 |
+| `full-backhauls`, from 10 s after the links are wide again | (22), 22 | 1.9, 2.2, 0.69 | 3 | met | 1.2, 6.9, 0.64 |
+| `moving-flood`, at 0.19 of a core | 3.1, 3.0, 4.9 | 2.1, 2.1, **4.1** | 3 | missed in one run | 2.0, 2.1, 2.7 |
+| `ambush` | 26, 110, 12 | **6.6, 8.4, 7.2, 15.8** | 3 | missed | 3.7, 3.6, 5.0 |
 
-This is seed 1 of each.
+This is seed 1 of each, for `48470260`.
 
 | | `valley` | `ten-sites` | `backhauls` | `dark-sites` | `rough-sites` | `full-backhauls` | `ambush` | `moving-flood` |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | Cores a node | 0.32 | 0.32 | 0.32 | 0.32 | 0.32 | 0.32 | 0.32 | 0.19 |
-| Time that the hosts withheld: all, the worst, % | 5, 37 | 1, 30 | 6, 31 | 4, 25 | 5, 46 | 2, 24 | 3, 20 | 2, 13 |
-| A typical reading, ms | 382 | 339 | 400 | 668 | 439 | 443 | 1,099 | 818 |
-| The slowest 1%, ms | 639 | 534 | 727 | 1,155 | 2,335 | 1,186 | **3,712** | 1,991 |
-| Echoed: half, 90%, last | 72, 100, 176 | 62, 90, 134 | 72, 106, 156 | 157, 204, 275 | 92, 128, 175 | 96, 123, 171 | 385, 422, 567 | 196, 256, 466 |
-| Closed | 161, 173, 229 | 133, 143, 163 | 164, 173, 196 | 261, 282, 420 | 171, 182, 236 | 171, 180, 211 | 634, 648, 669 | 330, 348, 662 |
-| Ordered | 166, 182, 261 | 140, 152, 189 | 171, 183, 241 | 275, 301, 377 | 179, 198, 276 | 178, 192, 255 | 647, 668, 727 | 339, 368, 570 |
-| Sealed | 249, 260, 403 | 204, 214, 245 | 251, 259, 288 | 360, 376, 547 | 254, 265, 316 | 257, 268, 307 | 792, 804, 821 | 449, 471, 942 |
-| The slowest tenth of rounds: closed, sealed | 187, 278 | 153, 230 | 216, 306 | 482, 678 | 1,028, 1,359 | 2,789, 3,202 | 794, 1,262 | 550, 751 |
-| Computing, % | 7.7 | 6.6 | 7.3 | 8.0 | 6.9 | 5.4 | 9.2 | 6.1 |
-| Sending, % | 0.5 | 0.5 | 0.5 | 0.7 | 0.5 | 0.4 | 0.9 | 0.6 |
-| Waiting for a core, % | 5.1 | 5.1 | 4.8 | 14.4 | 7.0 | 4.4 | 10.1 | 24.7 |
-| Waiting for peers, % | 86.7 | 87.8 | 87.4 | 76.9 | 85.6 | 89.8 | 79.8 | 68.6 |
-| In syncs, on other threads, % | 6.8 | 5.3 | 7.8 | 7.6 | 6.8 | 2.2 | 4.2 | 5.7 |
-| A typical reading's way | 8, 112, 163, 6, 92 | 5, 118, 135, 7, 74 | 9, 126, 166, 8, 92 | 14, 106, 402, 17, 126 | 10, 152, 174, 9, 93 | 23, 135, 170, 8, 107 | 16, 229, 679, 12, 174 | 31, 177, 406, 27, 174 |
-| The slowest 1%'s way | 66, 194, 305, 8, 163 | 28, 287, 139, 7, 126 | 37, 243, 434, 9, 123 | 73, 293, 613, 22, 261 | 286, 820, 1,021, 17, 453 | 117, 637, 402, 13, 117 | 2,599, 185, 880, 11, 471 | 426, 587, 521, 38, 783 |
-| Rounds that gave up a slot | 3 of 176 | 0 of 182 | 3 of 233 | 0 of 199 | 9 of 307 | 8 of 133 | 3 of 181 | 6 of 164 |
-| Correct authors dismissed | 0 | 0 | 0 | 0 | 5 | 11 | 1 | 0 |
-| A node's CPU, ms/s | 86 | 76 | 82 | 109 | 83 | 74 | 105 | 88 |
-| Its kB/s | 373 | 360 | 357 | 705 | 360 | 293 | 907 | 766 |
-| The worst 2 s across the middle, over the calm rate | 1.1 | 1.1 | 1.4 | 6.3 | 1.9 | 4.0 | 3.7 | 3.4 |
+| Time that the hosts withheld: all, the worst, % | 4, 60 | 2, 36 | 2, 27 | 4, 29 | 3, 26 | 6, 43 | 7, 44 | 4, 30 |
+| A typical reading, ms | 386 | 361 | 392 | 718 | 400 | 469 | 1,629 | 931 |
+| The slowest 1%, ms | 728 | 549 | 698 | 1,269 | 2,187 | 1,916 | **6,640** | 2,082 |
+| Echoed: half, 90%, last | 68, 95, 278 | 70, 101, 145 | 82, 112, 161 | 136, 199, 270 | 69, 101, 144 | 109, 144, 197 | 419, 509, 760 | 237, 318, 473 |
+| Closed | 157, 171, 310 | 146, 156, 173 | 170, 180, 196 | 261, 290, 529 | 144, 154, 174 | 191, 204, 278 | 851, 869, 938 | 394, 428, 660 |
+| Ordered | 162, 178, 380 | 154, 166, 208 | 176, 188, 220 | 271, 292, 368 | 152, 164, 206 | 203, 222, 320 | 878, 918, 1,059 | 426, 477, 640 |
+| Sealed | 246, 261, 503 | 225, 235, 260 | 258, 267, 284 | 373, 403, 655 | 221, 231, 260 | 287, 299, 397 | 1,128, 1,144, 1,200 | 565, 591, 869 |
+| The slowest tenth of rounds: closed, sealed | 196, 292 | 165, 245 | 213, 309 | 513, 662 | 956, 1,295 | 3,777, 6,094 | 1,372, 2,301 | 689, 958 |
+| Computing, % | 8.4 | 7.8 | 7.5 | 8.6 | 7.0 | 6.0 | 8.4 | 6.1 |
+| Sending, % | 0.5 | 0.5 | 0.5 | 0.7 | 0.5 | 0.4 | 0.8 | 0.6 |
+| Waiting for a core, % | 5.5 | 7.6 | 4.3 | 16.9 | 6.3 | 7.1 | 12.8 | 26.2 |
+| Waiting for peers, % | 85.6 | 84.1 | 87.7 | 73.8 | 86.2 | 86.5 | 78.0 | 67.1 |
+| In syncs, on other threads, % | 7.5 | 6.6 | 5.9 | 8.0 | 5.3 | 4.0 | 6.2 | 8.6 |
+| A typical reading's way | 8, 117, 161, 5, 96 | 6, 115, 147, 8, 84 | 8, 114, 173, 7, 90 | 15, 121, 424, 21, 138 | 10, 152, 144, 8, 86 | 17, 140, 195, 11, 104 | 25, 334, 939, 19, 335 | 34, 174, 482, 33, 203 |
+| The slowest 1%'s way | 63, 210, 295, 7, 265 | 17, 331, 149, 8, 98 | 46, 240, 413, 8, 124 | 130, 284, 616, 25, 333 | 261, 801, 959, 17, 412 | 960, 604, 446, 18, 123 | 5,434, 680, 1,095, 19, 326 | 279, 725, 733, 38, 624 |
+| Rounds that gave up a slot | 3 of 177 | 0 of 180 | 3 of 235 | 0 of 196 | 0 of 312 | 9 of 124 | 4 of 147 | 6 of 160 |
+| Correct authors dismissed | 0 | 0 | 0 | 0 | 0 | 14 | 1 | 0 |
+| A node's CPU, ms/s | 91 | 86 | 81 | 118 | 82 | 79 | 103 | 90 |
+| Its kB/s | 411 | 359 | 357 | 703 | 368 | 294 | 896 | 742 |
+| The worst 2 s across the middle, over the calm rate | 1.1 | 1.1 | 1.3 | 4.1 | 1.8 | 2.2 | 4.5 | 3.2 |
 
-### What the cures for liars add
+### What the cures for liars would add
 
 These ran in turn on two sets of 40 machines, whose hosts withheld 3 to 10% of the time. A cell has the p99 in seconds, and the correct authors that were dismissed.
 
 | `ambush` | Seed 1 | 2 | 3 | 4 |
 |---|--:|--:|--:|--:|
 | Before | 26; 13 | 110; 14 | 12; 6 | |
-| All cures but those for a bare quorum and the gauges' retries | 6.6; 1 | 8.4; 12 | 7.2; 6 | 15.8; 7 |
-| With those for a bare quorum | 7.4; 4 | 5.9; 1 | 7.0; 1 | 6.6; 4 |
+| As kept | 6.6; 1 | 8.4; 12 | 7.2; 6 | 15.8; 7 |
+| With the cures for liars | 7.4; 4 | 5.9; 1 | 7.0; 1 | 6.6; 4 |
 
-So most of the gain comes with the first group, which ends the false throttle. The second cuts the wrong dismissals from 26 to 10. The final runs were quicker still, but they had steadier hosts as well as [the gauges' new retries](../decisions/smaller-valleys.md), and we cannot say which did it.
+So most of the gain comes with what was kept, which ends the false throttle. The cures for liars cut the wrong dismissals from 26 to 10. The runs of `d961253d` were quicker still, but they had steadier hosts as well as the gauges' new retries, and we cannot say which did it.
 
 ### What stands in the way
 
-- **`ambush`.** The slowest readings spend 1.9 to 3.7 s, which is 44 to 63% of their wait, before a correct node has taken them. Their own rounds then take 1.3 to 1.5 s. So the next gain lies in how soon a gauge leaves a lying node, and no longer in the rounds. On hosts that withhold more, runs took 6 to 7 s.
-- **`full-backhauls`.** Nothing is saved while the links are narrow, and 10 to 13 correct authors are dismissed. Two cures meet badly there: the headers of dismissed authors are gossiped outside the sites' budget, at up to 59 Mbit/s. In the run that missed, the log stood for 6 s after the links had widened, and repeated offers then took 90 Mbit/s. Neither has a budget yet.
-- **The flood.** Nodes still wait for a core for a quarter of the time. At 0.14 of a core with no AVX-512, it took 31 s before and 23 to 26 s with single cures. One run of an earlier mix of the cures took 4.1 s at 0.19. We did not meet hosts as poor as those on which it had taken 6 to 18 s.
+- **`ambush`.** In three runs of four, about half or more of the slowest readings' wait, or 4 to 8 s, passed before a correct node had taken them. Up to 3 s more went to anchors, after dismissals. So the next gains lie in how soon a gauge leaves a lying node, and in the patch that keeps correct authors in office.
+- **`full-backhauls`.** Nothing is saved while the links are narrow, and 10 to 14 correct authors are dismissed. Repeated offers have no budget, and took 90 Mbit/s in the one run that missed.
+- **The flood.** Nodes still wait for a core for a quarter of the time. The run that missed had a stall of 3.3 s, and two correct authors were dismissed in it. At 0.14 of a core with no AVX-512, the flood took 31 s before, and 23 to 26 s with single cures. We did not meet hosts as poor as those on which it had taken 6 to 18 s.
 - **Returning sites** take as long to catch up as before.
-- **Not run again:** 4,000 voters, `storm`, `survivors`, `siege` and `sniper` at full size.
+- **Not run again:** 4,000 voters, and `storm`, `survivors`, `siege` and `sniper` at full size.
 
-The machines took about 680 core-hours. Five runs of the flood were made twice, since we gave their machines back before we had seen that the records were too large to fetch together.
+The machines took about 810 core-hours. Five runs of the flood were made twice, since we gave their machines back before we had seen that the records were too large to fetch together. And we measured `d961253d` in full before its tests had run.
 
 ## Two cures for the flood that failed before
 
