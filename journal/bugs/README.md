@@ -598,6 +598,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A silent node that had left was given up, and `status` passed a last copy](bug-silent-holders-were-given-up.md)
 - [A database with slow commits got one entry in each](bug-slow-commits-starved-the-feed.md)
 - [A receiver that failed slowly lost a document when it recovered](bug-slow-errors-cost-a-document.md)
+- [A receiver that recovered at the wrong moment got documents out of order](bug-recovery-reorders-a-webhook.md)
 - [A gateway whose clock was two days behind signed rain that never fell](bug-slow-gateway-clock-signs-false-rain.md)
 - [Slow gauges that read at different minutes still missed an agreed flood](bug-staggered-backlogs-never-agreed.md)
 - [A gateway whose clock was over a year behind skipped all true rows](bug-stale-gateway-clock-skips-true-rows.md)

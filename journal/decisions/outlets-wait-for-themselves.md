@@ -45,3 +45,18 @@ At first it was given up, so a receiver that recovered between two posts lost on
 | **Post it when it says the same as the newest, and let the newest follow** | The last word is of the right kind whether or not repeats are dropped, and nothing is lost |
 
 So an all-clear that an alert has passed waits for that flood's end. Late documents are tried only straight after one that was taken, so a bad body costs one post each time, and six in all.
+
+## A witness
+
+A second reading found that late documents still [arrive out of order](../bugs/bug-recovery-reorders-a-webhook.md). The option of repeating a document that was taken had been turned down too soon: the last one taken is already the receiver's last word on its subject, so to repeat it tells nothing new, even if it is an all-clear.
+
+| Option | Why, or why not |
+|---|---|
+| Give up whatever is passed | The order is strict, but a recovery then loses a document, which was the first regression |
+| Let only alerts pass | No alert follows its own all-clear, but one bad body then always puts an all-clear out of order |
+| Send the later alert ahead under another identifier | It pages twice, and the identifier is not its CAP document's |
+| **Repeat the last document taken, and pass only what fails straight after it, four times over** | A recovery is met by the repeat, and the lane then goes on in order |
+
+Each trial posts the failing body twice, since a balancer with one dead server of two would otherwise give it every error. By calculation, a receiver that fails at random has a sound body blamed in at most one turn of 2,000. A body that was blamed is not tried so again, or two bad bodies would cost repeats for ever.
+
+Some risk must stay. Until a later document is taken, a receiver that is down gives the same answers as one that fails on this body and on repeats, or that has had nothing to repeat. A policy that ever passes the second has a moment at which the first can recover. So such tries are still made without a witness, and from the 64th error on if the witness fails too, and late documents remain for them.

@@ -15,7 +15,7 @@ use tidewatch_disk::durable;
 use tidewatch_proof::{Roster, SensorId};
 use tokio::time::{Instant, sleep};
 
-use super::parcels::{PAUSES, Parcel, Parcels};
+use super::parcels::{PAUSES, Parcel, Parcels, Passing, Witness};
 use super::posted::Posted;
 use super::refused::Subject;
 use super::trouble::Trouble;
@@ -30,10 +30,15 @@ const IN_MEMORY_MAX: usize = 1_024;
 /// The further endings of the files of documents that have been passed: those that are still owed, and those given up.
 const LATE: &str = "late";
 const GIVEN_UP: &str = "passed";
+/// How often the witness must be taken, and a body fail twice after it. A receiver that fails at random, or at every other
+/// post, then seldom or never has a sound body blamed.
+const TRIALS: u32 = 4;
 
 pub(super) struct Courier<R = Webhook> {
     to: R,
     folder: PathBuf,
+    /// The witness's file.
+    taken: PathBuf,
     parcels: Mutex<Parcels>,
     arrival: tokio::sync::Notify,
     /// Held while a file is written or removed, so that the folder stays as the parcels have it.
@@ -60,8 +65,15 @@ impl<R: Receiver> Courier<R> {
                 let body = fs::read(file.path()).ok().and_then(|it| serde_json::from_slice(&it).ok());
                 let body: Value = body.unwrap_or_default();
                 let is_alert = body["event"] == "alert";
-                let parcel =
-                    Parcel { number, identifier, is_alert, unfiled: None, is_inherited: true, errors: 0 };
+                let parcel = Parcel {
+                    number,
+                    identifier,
+                    is_alert,
+                    unfiled: None,
+                    is_inherited: true,
+                    errors: 0,
+                    is_blamed: false,
+                };
                 left.push((subject_of(&body, roster).unwrap_or((name, None)), parcel, is_late));
             }
         }
@@ -71,9 +83,14 @@ impl<R: Receiver> Courier<R> {
         for (subject, parcel, is_late) in left {
             if is_late { parcels.push_late(&subject, parcel) } else { parcels.push(subject, parcel) }
         }
-        let filing =
-            Filing { posted: Posted::open(bookmark.with_added_extension("posted"), id), next_number };
-        Ok(Self { to, folder, parcels: parcels.into(), arrival: Default::default(), filing: filing.into() })
+        let (posted, taken) = (
+            Posted::open(bookmark.with_added_extension("posted"), id),
+            bookmark.with_added_extension("taken"),
+        );
+        // Its file is not synced, so a power cut can leave an older one.
+        parcels.witness = read_witness(&taken, roster).filter(|it| posted.is_last(&it.identifier));
+        let filing = Filing { posted, next_number }.into();
+        Ok(Self { to, folder, taken, parcels: parcels.into(), arrival: Default::default(), filing })
     }
 
     /// Takes on a document, which has a `draft` unless it is not saved. After an error it is still posted, but would not
@@ -115,7 +132,15 @@ impl<R: Receiver> Courier<R> {
         if filed.is_ok() || parcels.all().filter(|it| it.unfiled.is_some()).count() < IN_MEMORY_MAX {
             let (is_alert, unfiled) = (is_alert(draft), filed.is_err().then_some(body));
             let identifier = identifier.clone();
-            let parcel = Parcel { number, identifier, is_alert, unfiled, is_inherited: false, errors: 0 };
+            let parcel = Parcel {
+                number,
+                identifier,
+                is_alert,
+                unfiled,
+                is_inherited: false,
+                errors: 0,
+                is_blamed: false,
+            };
             parcels.push(subject.clone(), parcel);
             self.arrival.notify_one();
         }
@@ -160,7 +185,21 @@ impl<R: Receiver> Courier<R> {
         let (parcels, mut failed) = (self.parcels().of(subject).to_vec(), Vec::new());
         for parcel in parcels {
             let path = self.file(parcel.number, &parcel.identifier);
-            let failure = match self.post(&parcel, path.clone()).await {
+            let mut outcome = self.post(subject, &parcel, path.clone()).await;
+            let mut passing = Passing::No;
+            if let Err(failure) = &outcome {
+                if let (0, Failure::Refused(why) | Failure::Erred(why)) = (parcel.errors, failure) {
+                    notify(format!("{} waits for the webhook at {}: {why}", path.display(), self.to.name()));
+                }
+                passing = self.parcels().fail(subject, &parcel.identifier, failure);
+            }
+            if matches!(passing, Passing::IfWitnessed)
+                && let Some(last) = self.try_beside_witness(subject, &parcel).await
+            {
+                passing = if matches!(last, Err(Failure::Away(_))) { Passing::No } else { Passing::Yes };
+                outcome = last;
+            }
+            let failure = match outcome {
                 Ok(is_posted) => {
                     if is_posted {
                         for (passed, failure) in failed {
@@ -172,28 +211,51 @@ impl<R: Receiver> Courier<R> {
                             return None;
                         }
                     }
-                    self.finish(subject, &parcel, None).await;
+                    self.finish(subject, &parcel, self.taken.clone()).await;
                     return None;
                 }
                 Err(failure) => failure,
             };
-            if let (0, Failure::Refused(why) | Failure::Erred(why)) = (parcel.errors, &failure) {
-                notify(format!("{} waits for the webhook at {}: {why}", path.display(), self.to.name()));
-            }
-            let may_pass = self.parcels().fail(subject, &parcel.identifier, &failure);
             failed.push((parcel, failure));
-            if !may_pass {
+            if !matches!(passing, Passing::Yes) {
                 break;
             }
         }
         failed.pop().map(|(_, failure)| failure)
     }
 
+    /// Posts the witness and a document that has failed, by turns. It gives the latter's last outcome, unless the witness fails.
+    async fn try_beside_witness(&self, subject: &Subject, parcel: &Parcel) -> Option<Result<bool, Failure>> {
+        let mut last = None;
+        for _ in 0..TRIALS {
+            let Witness { identifier, body, .. } = self.parcels().begin_repeat(subject)?;
+            let answer = self.to.post(&identifier, body).await;
+            self.parcels().end_repeat();
+            // A receiver that objects to a repeat is at work too.
+            if matches!(answer, Err(Failure::Erred(_) | Failure::Away(_))) {
+                return None;
+            }
+            for _ in 0..2 {
+                last = Some(self.post(subject, parcel, self.file(parcel.number, &parcel.identifier)).await);
+                if !matches!(last, Some(Err(Failure::Erred(_)))) {
+                    return last;
+                }
+            }
+        }
+        self.parcels().find(subject, &parcel.identifier)?.is_blamed = true;
+        last
+    }
+
     /// It tells whether there was anything to post, since the operator can withdraw a document by deleting its file.
-    async fn post(&self, parcel: &Parcel, path: PathBuf) -> Result<bool, Failure> {
+    async fn post(&self, subject: &Subject, parcel: &Parcel, path: PathBuf) -> Result<bool, Failure> {
         let unfiled = parcel.unfiled.clone();
         match blocking(move || unfiled.map_or_else(|| fs::read(path).map(Bytes::from), Ok)).await {
-            Ok(body) => self.to.post(&parcel.identifier, body).await.map(|()| true),
+            Ok(body) => {
+                self.to.post(&parcel.identifier, body.clone()).await?;
+                let (subject, identifier) = (subject.clone(), parcel.identifier.clone());
+                self.parcels().witness = Some(Witness { subject, identifier, body });
+                Ok(true)
+            }
             Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(false),
             Err(why) => Err(Failure::Refused(why.to_string())),
         }
@@ -202,7 +264,13 @@ impl<R: Receiver> Courier<R> {
     /// Takes a document out of its lane, since the receiver has taken a later one. Only its own objection ends the debt.
     async fn pass(&self, subject: &Subject, parcel: Parcel, failure: &Failure, notify: &Notify) {
         let is_owed = !matches!(failure, Failure::Refused(_));
-        self.finish(subject, &parcel, Some(if is_owed { LATE } else { GIVEN_UP })).await;
+        let ending = if is_owed { LATE } else { GIVEN_UP };
+        self.finish(
+            subject,
+            &parcel,
+            self.file(parcel.number, &parcel.identifier).with_added_extension(ending),
+        )
+        .await;
         if is_owed {
             let when = if parcel.is_alert { "while an alert stands" } else { "once the flood is over" };
             notify(format!(
@@ -222,7 +290,7 @@ impl<R: Receiver> Courier<R> {
         while let Some(parcel) = next(from) {
             let path = self.file(parcel.number, &parcel.identifier);
             let late = path.with_added_extension(LATE);
-            let outcome = self.post(&parcel, late.clone()).await;
+            let outcome = self.post(subject, &parcel, late.clone()).await;
             let is_done = self.parcels().end_late(subject, parcel.number, outcome.as_ref().err());
             match outcome {
                 Ok(is_posted) => {
@@ -241,8 +309,8 @@ impl<R: Receiver> Courier<R> {
         has_any
     }
 
-    /// Takes a document out of its lane for good. Its file is removed, or kept with a further `ending`.
-    async fn finish(&self, subject: &Subject, parcel: &Parcel, ending: Option<&'static str>) {
+    /// Takes a document out of its lane for good. Its file is moved `aside`.
+    async fn finish(&self, subject: &Subject, parcel: &Parcel, aside: PathBuf) {
         let (mut filing, Parcel { number, identifier, .. }) = (self.filing.lock().await, parcel);
         let is_inherited = self.parcels().find(subject, identifier).is_some_and(|it| it.is_inherited);
         if blocking(filing.posted.note(identifier, is_inherited)).await.is_err() {
@@ -250,9 +318,11 @@ impl<R: Receiver> Courier<R> {
         }
         // A file that stays is only sent again by the next run.
         let path = self.file(*number, identifier);
-        let put_away = move || match ending {
-            Some(ending) => fs::rename(&path, path.with_added_extension(ending)),
-            None => fs::remove_file(path),
+        let put_away = move || {
+            let is_owed_no_more = aside.parent() != path.parent();
+            // The folder may be on another disk than the bookmark.
+            fs::rename(&path, aside)
+                .or_else(|why| if is_owed_no_more { fs::remove_file(path) } else { Err(why) })
         };
         blocking(put_away).await.ok();
         self.parcels().remove(subject, *number);
@@ -275,6 +345,16 @@ impl<R: Receiver> Courier<R> {
 
 fn given_up(Parcel { identifier, .. }: &Parcel) -> String {
     format!("{identifier} is posted no more, since the webhook refused it and took a later one")
+}
+
+fn read_witness(path: &Path, roster: &Roster) -> Option<Witness> {
+    let body = Bytes::from(fs::read(path).ok()?);
+    let fields: Value = serde_json::from_slice(&body).ok()?;
+    Some(Witness {
+        subject: subject_of(&fields, roster)?,
+        identifier: fields["identifier"].as_str()?.into(),
+        body,
+    })
 }
 
 /// Makes the folder, so that it outlasts a power cut, unless it is there.

@@ -2,8 +2,12 @@
 //!
 //! Each rule and gauge has a lane, whose documents go in their order, and wait for no other lane's. Rules take turns.
 //!
-//! An error may be the fault of one body, so a later document can pass it. But the receiver may only have recovered between
-//! the two. So the earlier is still owed, and goes *late*, at a time when it says the same as the lane's newest.
+//! An error may be the fault of one body, so a later document can pass it. But it would also pass if the receiver only
+//! recovered between the two. So a *witness* goes first: a repeat of the last document that was taken, which tells the receiver
+//! nothing new. A body is to blame only if it fails straight after that has been taken again.
+//!
+//! There may be no witness, or the receiver may fail on repeats. So a document that has been passed is still owed, and goes
+//! *late*, at a time when it says the same as the lane's newest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,6 +24,8 @@ pub(super) const PAUSES: (Duration, Duration) = (Duration::from_millis(500), Dur
 const REFUSED_PAUSE: Duration = Duration::from_secs(120);
 /// So many errors in a row, which take 15 s, may be the fault of the body. A later alert then tries to pass it.
 const ERRORS_MAX: u32 = 6;
+/// A receiver that has failed on the witness too for so many errors, which take eight minutes, may fail on all repeats.
+const WITNESS_ERRORS_MAX: u32 = 64;
 /// Lanes that post at once, and how many of those may have failed before. So some places are always left for new alerts.
 const POSTING_MAX: usize = 4;
 const RETRYING_MAX: usize = 2;
@@ -37,10 +43,30 @@ pub(super) struct Parcel {
     pub(super) is_inherited: bool,
     /// How many of its last tries were answered with an error that may be its own.
     pub(super) errors: u32,
+    /// Whether it has failed beside the witness, which is then not repeated for it again.
+    pub(super) is_blamed: bool,
+}
+
+/// The last document that the receiver has taken, and so the last word on its subject.
+#[derive(Clone)]
+pub(super) struct Witness {
+    pub(super) subject: Subject,
+    pub(super) identifier: String,
+    pub(super) body: Bytes,
+}
+
+/// Whether a lane's next document may try to pass one that has failed.
+pub(super) enum Passing {
+    No,
+    IfWitnessed,
+    Yes,
 }
 
 #[derive(Default)]
 pub(super) struct Parcels {
+    pub(super) witness: Option<Witness>,
+    /// The subject whose last word is being repeated. Its next document waits for that.
+    repeating: Option<Subject>,
     lanes: BTreeMap<Subject, Lane>,
     /// Those that have been passed, oldest first.
     late: BTreeMap<Subject, Vec<Parcel>>,
@@ -115,7 +141,8 @@ impl Parcels {
         let may_retry = self.posting.values().filter(|it| **it).count() < RETRYING_MAX;
         let is_due = |lane: &Lane| lane.retry.is_none_or(|(at, _)| may_retry && at <= now);
         let lanes = (self.posting.len() < POSTING_MAX).then_some(&mut self.lanes)?.iter_mut();
-        let ready = lanes.filter(|(subject, lane)| is_due(lane) && !self.posting.contains_key(*subject));
+        let is_busy = |it: &Subject| self.posting.contains_key(it) || self.repeating.as_ref() == Some(it);
+        let ready = lanes.filter(|(subject, lane)| is_due(lane) && !is_busy(subject));
         let (subject, lane) = ready.min_by_key(|((rule, _), lane)| {
             (lane.retry.is_some(), self.turns.get(rule), lane.retry, lane.parcels[0].number)
         })?;
@@ -126,16 +153,36 @@ impl Parcels {
         Some(subject.clone())
     }
 
-    /// Takes word of a failed post, and tells whether the lane's next document may try to pass it.
-    pub(super) fn fail(&mut self, subject: &Subject, identifier: &str, failure: &Failure) -> bool {
-        let Some(parcel) = self.find(subject, identifier) else { return false };
+    /// Takes word of a failed post.
+    pub(super) fn fail(&mut self, subject: &Subject, identifier: &str, failure: &Failure) -> Passing {
+        let Some(parcel) = self.find(subject, identifier) else { return Passing::No };
         parcel.errors = if matches!(failure, Failure::Away(_)) { 0 } else { parcel.errors.saturating_add(1) };
-        let (number, is_suspect) = (parcel.number, parcel.errors >= ERRORS_MAX);
-        // A receiver that fails on the later alert too is likely down. Each try may meet its recovery, so they grow rare.
+        let Parcel { number, errors, is_blamed, .. } = *parcel;
         let lane = self.of(subject);
-        let may_try = |it: &Parcel| it.errors == 0 || lane[0].errors.is_power_of_two();
-        matches!(failure, Failure::Refused(_))
-            || is_suspect && lane.iter().any(|it| it.number > number && it.is_alert && may_try(it))
+        let mut later = lane.iter().filter(|it| it.number > number && it.is_alert).peekable();
+        // Without a witness each try may meet the receiver's recovery, so they grow rare.
+        let is_due = lane[0].errors.is_power_of_two();
+        match failure {
+            Failure::Refused(_) => Passing::Yes,
+            _ if errors < ERRORS_MAX || later.peek().is_none() => Passing::No,
+            _ if is_blamed => Passing::Yes,
+            _ if self.witness.is_none() && (is_due || later.any(|it| it.errors == 0)) => Passing::Yes,
+            _ if is_due && lane[0].errors >= WITNESS_ERRORS_MAX => Passing::Yes,
+            _ => Passing::IfWitnessed,
+        }
+    }
+
+    /// The witness for a lane that is posting, unless it could arrive behind a later document of its own subject.
+    /// Call [`end_repeat`](Self::end_repeat) once it has been posted.
+    pub(super) fn begin_repeat(&mut self, asker: &Subject) -> Option<Witness> {
+        let is_free = |it: &Witness| it.subject == *asker || !self.posting.contains_key(&it.subject);
+        let witness = self.witness.clone().filter(|it| self.repeating.is_none() && is_free(it))?;
+        self.repeating = Some(witness.subject.clone());
+        Some(witness)
+    }
+
+    pub(super) fn end_repeat(&mut self) {
+        self.repeating = None;
     }
 
     /// With the failure of the turn's last post, if it has one.

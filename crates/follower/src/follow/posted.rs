@@ -63,6 +63,10 @@ impl Posted {
         }
     }
 
+    pub(super) fn is_last(&self, identifier: &str) -> bool {
+        self.order.back().is_some_and(|it| **it == *identifier)
+    }
+
     pub(super) fn unstored(&mut self) {
         self.lines = None;
     }

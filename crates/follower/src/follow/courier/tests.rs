@@ -148,7 +148,7 @@ async fn bodies_that_fail_or_hang_for_ever_hold_up_no_other_gauge_and_no_later_a
     rig.live(hung.chain([("a", 0, 1), ("a", 0, 2), ("a", 1, 0)]), 1_000).await;
     assert_eq!(rig.taken(), ["a-1-0"]);
     rig.live([], 300_000).await;
-    assert_eq!(rig.taken(), ["a-1-0", "a-0-2"]);
+    assert_eq!(rig.taken(), [&["a-1-0"; 1 + TRIALS as usize][..], &["a-0-2"]].concat());
 }
 
 #[tokio::test(start_paused = true)]
@@ -199,6 +199,56 @@ async fn whenever_a_receiver_recovers_it_gets_every_document_and_no_old_all_clea
     }
 }
 
+/// A receiver that has taken one document of this gauge, before a restart, and then answers so.
+async fn acquainted(gauge: u32, mut mood: impl FnMut(&str) -> bool + Send + 'static) -> Rig {
+    let mut is_first = true;
+    let rig = Rig::new(move |it| match std::mem::take(&mut is_first) || mood(it) {
+        true => (7, Ok(())),
+        false => (4_000, Err(Failure::Erred("500".into()))),
+    });
+    rig.live([("a", gauge, 1)], 1_000).await;
+    rig
+}
+
+/// What the receiver has had of gauge 0 since then.
+fn news(rig: &Rig) -> Vec<u32> {
+    let mut own = Vec::from_iter(rig.taken().iter().filter_map(|it| it.strip_prefix("a-0-")?.parse().ok()));
+    own.dedup();
+    own.strip_prefix(&[1]).unwrap_or(&own).to_vec()
+}
+
+/// It recovers at once, or at first takes only every other post.
+#[tokio::test(start_paused = true)]
+async fn whenever_a_receiver_that_has_worked_before_recovers_it_gets_every_document_in_order() {
+    for errors in 0..100 {
+        let (mut posts, gauge, pace) = (0, errors % 2, 1 + errors / 2 % 2);
+        let rig = acquainted(gauge, move |_| {
+            posts += 1;
+            posts > errors && (posts - errors - 1) % pace == 0
+        })
+        .await;
+        rig.live((2..7).map(|count| ("a", 0, count)), 1_200_000).await;
+        assert_eq!(news(&rig), [2, 3, 4, 5, 6], "after {errors} errors");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_that_always_fails_is_passed_in_order_even_if_the_receiver_fails_on_repeats() {
+    for (bad, fails_on_repeats, ms) in [(2, false, 90_000), (3, false, 90_000), (2, true, 1_200_000)] {
+        let rig =
+            acquainted(0, move |it| it != name(("a", 0, bad)) && !(fails_on_repeats && it == "a-0-1")).await;
+        rig.live((2..5).map(|count| ("a", 0, count)), ms).await;
+        assert_eq!(news(&rig), [5 - bad, 4]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_that_all_fail_for_an_hour_cost_the_receiver_few_repeats() {
+    let rig = acquainted(0, |it| it == "a-0-1").await;
+    rig.live((2..5).map(|count| ("a", 0, count)), 3_600_000).await;
+    assert_eq!(rig.taken(), ["a-0-1"; 1 + 2 * TRIALS as usize]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_late_document_that_always_fails_holds_up_nothing_and_is_given_up() {
     let rig = Rig::new(|it| (7, if it == "a-0-0" { Err(Failure::Erred("500".into())) } else { Ok(()) }));
@@ -222,9 +272,10 @@ async fn known_issue_an_unsaved_alert_outlasts_a_full_disk_and_a_restart() {
     assert_eq!(rig.taken(), ["unsaved"], "the unsaved alert is lost");
 }
 
+/// It has never taken a document, so there is no witness.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "out of order")]
-async fn known_issue_a_receiver_that_recovers_just_as_a_later_document_is_tried_gets_them_in_order() {
+async fn known_issue_a_new_receiver_that_recovers_just_as_a_later_document_is_tried_gets_them_in_order() {
     let rig = recovering(6);
     rig.live((0..3).map(|count| ("a", 0, count)), 1_200_000).await;
     assert!(rig.taken().is_sorted(), "out of order");
