@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tidewatch_client::api::{Gauge, Gauges, LoggedGap, LoggedReading, Readings, Reporting};
+use serde::{Serialize, Serializer};
+use tidewatch_client::api::{Gauge, LoggedGap, LoggedReading, Readings, Reporting};
 use tidewatch_proof::{Kind, Payload, Roster, SensorId, SensorRecord};
 use tidewatch_store::newest::{self, Newest};
 
@@ -11,6 +12,22 @@ const LATE_S: u64 = 10;
 const SILENT_S: u64 = 30;
 /// A date that is further ahead counts as silence: a wrong clock must not make a dead gauge look alive.
 const AHEAD_S_MAX: i64 = 60;
+
+/// How the gauges stand at one time. Each is described when its turn comes, since all the descriptions would take several times
+/// the memory of any document that is made of them.
+#[derive(Clone, Copy)]
+pub(crate) struct Survey<'a> {
+    pub(crate) newest: &'a Newest,
+    pub(crate) roster: &'a Roster,
+    pub(crate) time_ms: u64,
+}
+
+#[derive(Serialize)]
+struct List<'a> {
+    time_ms: u64,
+    #[serde(serialize_with = "one_by_one")]
+    gauges: (Survey<'a>, bool),
+}
 
 /// Each gauge's last entry if that is a gap, or else its newest reading.
 pub(crate) fn readings(newest: &Newest) -> Readings {
@@ -21,11 +38,21 @@ pub(crate) fn readings(newest: &Newest) -> Readings {
     decoded(newest.size(), newest.gauges().iter().filter_map(listed), None)
 }
 
-pub(crate) fn survey(newest: &Newest, roster: &Roster, now_ms: u64) -> Gauges {
-    let describe = |(sensor, record): (SensorId, &SensorRecord)| {
-        describe(sensor, record, newest.gauges().get(sensor.index()), now_ms)
-    };
-    Gauges { time_ms: now_ms, gauges: roster.gauges().map(describe).collect() }
+impl<'a> Survey<'a> {
+    pub(crate) fn gauges(self) -> impl Iterator<Item = Gauge> + 'a {
+        self.roster.gauges().map(move |(sensor, record)| {
+            describe(sensor, record, self.newest.gauges().get(sensor.index()), self.time_ms)
+        })
+    }
+
+    /// The API's [list](tidewatch_client::api::Gauges), of all gauges or only the overdue ones.
+    pub(crate) fn list(self, only_overdue: bool) -> impl Serialize + 'a {
+        List { time_ms: self.time_ms, gauges: (self, only_overdue) }
+    }
+}
+
+fn one_by_one<S: Serializer>(&(survey, only_overdue): &(Survey, bool), to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(survey.gauges().filter(|gauge| !only_overdue || gauge.state.is_overdue()))
 }
 
 /// A gauge is in the worst state of any kind that it owes. It also counts as silent if what could not be read of it, or not

@@ -3,21 +3,22 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tidewatch_client::api::{Gauge, Gauges, Reporting};
-use tidewatch_proof::{Kind, LogTime, Roster, SensorId};
+use tidewatch_client::api::{Gauge, Reporting};
+use tidewatch_proof::{Kind, LogTime, SensorId};
 use tidewatch_rules::{Answer, Rule, RuleState, Severity, Status, Take, Watch};
 
+use super::gauges::Survey;
 use super::lookout::{Lookout, level_above};
 use super::said::span;
 use super::shift::{Shift, Standing};
 
 /// A gauge's state, age, period, level and warning level, the kinds that it is overdue with, and its state when the log last
 /// moved. In an outage, only that one tells of the gauge.
-type Row<'a> = (Reporting, Option<i64>, u32, Option<f64>, Option<f64>, &'a [String], Reporting);
+type Row = (Reporting, Option<i64>, u32, Option<f64>, Option<f64>, Vec<String>, Reporting);
 
 #[derive(Serialize)]
 pub(crate) struct Overview<'a> {
-    gauges: Vec<Row<'a>>,
+    gauges: Vec<Row>,
     rules: Vec<Shown<'a>>,
     /// That of the log's rules, if the node runs those.
     version: Option<u32>,
@@ -48,34 +49,29 @@ struct Shown<'a> {
     standing: Standing<'a>,
 }
 
-pub(crate) fn of<'a>(
-    (survey, roster): (&'a Gauges, &Roster),
-    when_logged: &Gauges,
-    lookout: &'a Lookout,
-    is_seeking: bool,
-) -> Overview<'a> {
+pub(crate) fn of<'a>(survey: Survey, logged_ms: u64, lookout: &'a Lookout, is_seeking: bool) -> Overview<'a> {
     let level = Kind::LEVEL.to_string();
-    let row = |(it, then): (&'a Gauge, &Gauge)| {
+    let row = |(it, then): (Gauge, Gauge)| {
         let (level, warning) = (it.values.get(&level).copied(), lookout.warning_level(it.sensor));
-        (it.state, it.age_s, it.period_s, level, warning, &it.overdue[..], then.state)
+        (it.state, it.age_s, it.period_s, level, warning, it.overdue, then.state)
     };
     let (now, minutes) = (lookout.time_at(survey.time_ms), &lookout.minutes);
     let shift = Shift::of(&lookout.alerts, minutes, survey.time_ms);
     let last = BTreeMap::from_iter(minutes.book.suspensions(0).map(|it| (it.gauge, it)));
     let reason = |gauge| minutes.reasons.get(gauge).map_or("", |it| it);
     let suspended = last.into_values().filter(|it| now < it.until);
-    let is_unstated = |it: &&Gauge| {
+    let is_unstated = |it: &Gauge| {
         matches!(it.state, Reporting::OnTime | Reporting::Late)
             && !it.values.contains_key(&level)
-            && roster.sensor(it.sensor).is_some_and(|record| record.kinds.is_empty())
+            && survey.roster.sensor(it.sensor).is_some_and(|record| record.kinds.is_empty())
     };
     Overview {
-        unstated: survey.gauges.iter().filter(is_unstated).map(|it| it.sensor).collect(),
+        unstated: survey.gauges().filter(is_unstated).map(|it| it.sensor).collect(),
         version: lookout.version(),
         suspended: suspended
             .map(|it| (it.gauge, it.officer, it.until.unix_ms(), reason(&it.gauge)))
             .collect(),
-        gauges: survey.gauges.iter().zip(&when_logged.gauges).map(row).collect(),
+        gauges: survey.gauges().zip(Survey { time_ms: logged_ms, ..survey }.gauges()).map(row).collect(),
         // The page learns from the status whether the log is current.
         rules: lookout.states(survey.time_ms, true).into_iter().map(|it| shown(it, &shift, now)).collect(),
         status: lookout.status,

@@ -1,7 +1,6 @@
 //! The thread that answers for the river. All who are waiting share one survey, and the thread rests for as long as it
 //! has worked, so no number of viewers takes more than half a core.
 
-use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, OnceLock};
@@ -9,7 +8,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use tidewatch_client::api::Gauges;
 use tidewatch_proof::Roster;
 use tidewatch_store::newest::{Gauge, Sought};
 use tidewatch_store::{ReadError, Reader};
@@ -76,7 +74,7 @@ struct Request {
     reply: oneshot::Sender<Document>,
 }
 
-type Document = Result<Arc<str>, ReadError>;
+type Document = Result<Arc<String>, ReadError>;
 
 /// What the thread keeps.
 struct Shift {
@@ -212,26 +210,21 @@ impl Shift {
             Form::Survey(View::Overview | View::Shift { .. }) => sought_for > PAGE_PATIENCE,
             Form::Survey(_) => sought_for > SEARCH_PATIENCE,
         });
-        let survey = LazyCell::new(|| gauges::survey(newest, roster, now_ms));
+        let survey = gauges::Survey { newest, roster, time_ms: now_ms };
         let write = |view| match view {
-            View::List { overdue: false } => json(&*survey),
-            View::List { overdue: true } => {
-                let gauges = survey.gauges.iter().filter(|gauge| gauge.state.is_overdue()).cloned().collect();
-                json(&Gauges { gauges, ..*survey })
-            }
+            View::List { overdue } => json(&survey.list(overdue)),
             View::Overview => {
-                let when_logged = gauges::survey(newest, roster, logged_ms.unwrap_or(now_ms));
                 let is_seeking =
                     self.seeking_since.is_some() || !newest.gauges().iter().all(Gauge::is_settled);
-                json(&overview::of((&survey, roster), &when_logged, &self.lookout, is_seeking))
+                json(&overview::of(survey, logged_ms.unwrap_or(now_ms), &self.lookout, is_seeking))
             }
             View::Shift { as_csv } => {
                 let shift = shift::Shift::of(&self.lookout.alerts, &self.lookout.minutes, now_ms);
                 if as_csv { shift.to_csv(roster) } else { json(&shift.for_the_page()) }
             }
-            View::Metrics { is_current } => metrics::of(&survey, &self.lookout, is_current),
+            View::Metrics { is_current } => metrics::of(survey, &self.lookout, is_current),
         };
-        let mut documents = BTreeMap::<_, Arc<str>>::new();
+        let mut documents = BTreeMap::<_, Arc<String>>::new();
         for request in due {
             let Form::Survey(view) = request.form else { continue };
             request.answer(Ok(documents.entry(view).or_insert_with(|| write(view).into()).clone()));
