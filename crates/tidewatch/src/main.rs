@@ -27,6 +27,7 @@ struct Cli {
 
 fn main() -> ExitCode {
     tidewatch_node::abort_on_panic();
+    tidewatch_node::return_large_blocks();
     match Cli::try_parse().map(|cli| cli.command.run()) {
         Ok(Ok(())) => ExitCode::SUCCESS,
         Ok(Err(error)) => {

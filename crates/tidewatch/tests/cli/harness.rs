@@ -346,9 +346,21 @@ impl Program {
 
     /// The most memory that it has held, by the kernel's count.
     pub(crate) fn peak_bytes(&self) -> u64 {
+        self.bytes_of("VmHWM")
+    }
+
+    /// Lowers the peak to what the process holds, and returns that.
+    pub(crate) fn forget_peak(&self) -> u64 {
+        fs::write(format!("/proc/{}/clear_refs", self.child.id()), "5").expect("the process is ours");
+        self.peak_bytes()
+    }
+
+    /// One of the kernel's figures of its memory.
+    pub(crate) fn bytes_of(&self, figure: &str) -> u64 {
         let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).expect("it runs");
-        let peak = status.split_once("VmHWM:").and_then(|(_, rest)| rest.split_whitespace().next());
-        1024 * peak.and_then(|kibibytes| kibibytes.parse::<u64>().ok()).expect("Linux tells it")
+        let size =
+            status.split_once(&format!("{figure}:")).and_then(|(_, rest)| rest.split_whitespace().next());
+        1024 * size.and_then(|kibibytes| kibibytes.parse::<u64>().ok()).expect("Linux tells it")
     }
 
     pub(crate) fn pid(&self) -> Pid {

@@ -1,10 +1,12 @@
-//! Clients that play on how a node counts its memory: whom it closes, and what the count does not see.
+//! A node's memory: whom it closes when it runs short, and what its count does not see.
 
 use std::io::{BufReader, Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
+use std::num::NonZeroU32;
+use std::ops::Range;
 use std::thread;
 
-use tidewatch_proof::{Entry, Kind, Measurement, Payload, Reading, SensorId};
+use tidewatch_proof::{Change, Entry, Kind, Measurement, Payload, Reading, Roster, SensorId, Valley};
 
 use crate::crowds::{DATA, END_BOTH, END_HEADERS, HEADERS, PROMISED_BYTES_MAX, SETTINGS, frame};
 use crate::harness::{PATIENCE, Site, eventually};
@@ -217,20 +219,67 @@ fn window(stream: u32, bytes: u32) -> Vec<u8> {
 fn a_node_needs_no_more_memory_after_many_changes_of_the_whole_station_list() {
     let mut site = Site::with_sensors(4, 4000);
     let mut valley = site.valley.clone().with_authority(&[1; 32], 1, None).expect("a sound authority");
-    let (mut log, mut periods) = (Vec::new(), 60..);
-    let mut peak_after = |changes: usize| {
-        for period_s in periods.by_ref().take(changes).map(std::num::NonZeroU32::new) {
-            let mut wanted = valley.roster.file().clone();
-            wanted.sensors.iter_mut().for_each(|record| record.period_s = period_s);
-            let change = tidewatch_proof::Change::between(&valley.roster, &wanted);
-            valley.enact(&change, valley.roster.params().base() + 2, &mut log).expect("a sound change");
-        }
-        site.nodes[0] = None;
-        site.write("roster.toml", &valley.roster.to_toml());
-        site.start_node(0);
-        site.wait_for_status(0, |_| true);
-        site.node(0).peak_bytes()
+    let mut log = Vec::new();
+    let mut needs_after = |periods| {
+        change_all_periods(&mut valley, &mut log, periods);
+        restart_under(&mut site, &valley.roster);
+        assert!(site.node(0).peak_bytes() < PROMISED_BYTES_MAX);
+        // How many rosters are alive at once while they come into force is a race between threads. A start has no such race.
+        restart_under(&mut site, &valley.roster);
+        // How much of the program's own file is mapped depends on the kernel's cache.
+        let peak = site.node(0).peak_bytes() - site.node(0).bytes_of("RssFile");
+        (peak, metric(&site, "tidewatch_heap_bytes") as u64)
     };
-    let (few, many) = (peak_after(3), peak_after(30));
-    assert!(many < few + (10 << 20), "{few} bytes, and then {many}");
+    let (few, many) = (needs_after(60..63), needs_after(63..93));
+    assert!(many.0 < few.0 + (10 << 20) && many.1 < few.1 + (5 << 20), "{few:?} bytes, and then {many:?}");
+}
+
+/// The allocator would keep the large blocks in which the station list was parsed and packed.
+#[test]
+fn a_node_gives_back_the_memory_in_which_it_has_read_changes_of_the_roster() {
+    let mut site = Site::with_sensors(4, 4000);
+    let mut valley = site.valley.clone().with_authority(&[1; 32], 1, None).expect("a sound authority");
+    change_all_periods(&mut valley, &mut Vec::new(), 60..66);
+    restart_under(&mut site, &valley.roster);
+    let kept = site.node(0).bytes_of("RssAnon") as f64 - metric(&site, "tidewatch_heap_bytes");
+    assert!(kept < 15e6, "it keeps {kept} bytes that it has freed");
+}
+
+#[test]
+fn the_lists_of_all_gauges_take_little_more_memory_than_their_text() {
+    let mut site = Site::with_sensors(4, 20_000);
+    site.start_all();
+    let readings = Vec::from_iter((0..20_000).map(|sensor| reading(&site, sensor, 1)));
+    thread::scope(|scope| readings.chunks(2_500).for_each(|run| _ = scope.spawn(|| save(&site, run))));
+    // Each is asked of another node, which has no freed memory to make it in.
+    for (node, path) in [(0, "/v1/gauges"), (1, "/metrics/river")] {
+        let address = site.address(node).to_string();
+        let get = |path| {
+            let answer = || ureq::get(format!("http://{address}{path}")).call().ok();
+            eventually(|| format!("an answer to {path}"), || answer()?.into_body().read_to_string().ok())
+        };
+        // This has the node find each gauge's newest reading, which it then keeps.
+        let has_all = || get("/v1/sensors").matches("time_ms").count() == readings.len();
+        eventually(|| format!("node {node} to have every reading"), || has_all().then_some(()));
+        let before = site.node(node).forget_peak();
+        let (text, peak) = (get(path).len() as u64, site.node(node).peak_bytes());
+        assert!(peak < before + 3 * text, "{path} has {text} bytes, and took {before} bytes to {peak}");
+    }
+}
+
+fn change_all_periods(valley: &mut Valley, log: &mut Vec<Entry>, periods: Range<u32>) {
+    for period_s in periods.map(NonZeroU32::new) {
+        let mut wanted = valley.roster.file().clone();
+        wanted.sensors.iter_mut().for_each(|record| record.period_s = period_s);
+        let change = Change::between(&valley.roster, &wanted);
+        valley.enact(&change, valley.roster.params().base() + 2, log).expect("a sound change");
+    }
+}
+
+/// A node answers while it still works through the changes, so this waits for the last.
+fn restart_under(site: &mut Site, roster: &Roster) {
+    site.nodes[0] = None;
+    site.write("roster.toml", &roster.to_toml());
+    site.start_node(0);
+    site.wait_for_status(0, |status| status.epoch == roster.params().epoch);
 }

@@ -60,7 +60,6 @@ impl Args {
         if self.once {
             return self.copy_once(&mut copier, &reader, present_size(&reader).await?).await;
         }
-        tidewatch_node::return_large_blocks();
         let server = Server::new(&copier, rand::random()).await.with_context(|| self.archive.to_string())?;
         let stopped = interrupted()?;
         // For the news of renewed certificates.
