@@ -561,6 +561,8 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Logs that a flood can also leave gave `clear`](bug-look-alikes-gave-clear.md)
 - [A new spool logged its logger's whole file again](bug-lost-spool-logs-its-file-again.md)
 - [Memory grew with each change of the roster](bug-memory-grew-with-each-change-of-the-roster.md)
+- [The allocator kept freed blocks, and a test of memory failed by chance](bug-allocator-kept-freed-blocks.md)
+- [The lists of all gauges took several times the memory of their text](bug-lists-of-gauges-took-memory.md)
 - [A message that passed for a header left a gate clear](bug-message-passes-for-a-header.md)
 - [Gauges behind one Modbus gateway starved each other](bug-modbus-gauges-starve-at-one-gateway.md)
 - [A name meant the wrong gauge](bug-name-looked-up-in-a-stale-roster.md)
