@@ -620,3 +620,6 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [One day's correction changed the next day's first row](bug-a-day-took-in-the-next-midnight.md)
 - [True rows of one second passed for corrections](bug-true-rows-passed-for-corrections.md)
 - [A valley of 1,000 nodes never drained a backhaul that had once been full](bug-large-valley-never-drains-a-backhaul.md)
+- [A step back of the nodes' clocks ended every suspension](bug-a-new-era-ended-suspensions.md)
+- [A suspension hid floods for which its log time did not vouch](bug-suspensions-hid-floods-in-outages.md)
+- [A clock that was set right within an outage cut a window short](bug-a-clock-gained-within-a-backlog.md)

@@ -78,6 +78,7 @@ These replace many of the entries under [Bugs](../bugs/README.md).
 | [one-doubt-for-every-refusal](one-doubt-for-every-refusal.md) | What follows a row that a gauge refuses, and for how long? |
 | [one-fingerprint-for-an-instrument](one-fingerprint-for-an-instrument.md) | How does a gauge know that it still reads the same instrument? |
 | [one-memory-for-each-gauge](one-memory-for-each-gauge.md) | How does a rule judge each of 4,000 gauges as it would one? |
+| [unsure-statements](unsure-statements.md) | What does a suspension still do if it may be late, the clocks are set back, or one key ends it? |
 | [one-take-over-between-rules](one-take-over-between-rules.md) | What does an edited rule inherit, at followers, on the page and in `verify`? |
 | [outlets-wait-for-themselves](outlets-wait-for-themselves.md) | What may a document wait for? |
 | [what-a-panic-ends](what-a-panic-ends.md) | What does a panic end? |

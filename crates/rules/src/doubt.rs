@@ -10,7 +10,7 @@ use crate::rule::Terms;
 pub(crate) enum Doubt {
     Revoked,
     Suspended(LogTime),
-    /// One officer alone has ended another's suspension, which would have lasted until then.
+    /// One officer alone has ended a long suspension or another's, which would have lasted until then.
     CutShort(LogTime),
     NoTime,
     Ahead,
@@ -32,7 +32,7 @@ impl Doubt {
             Self::Suspended(until) => return format!("is suspended until {}", moment(until)),
             Self::CutShort(until) => {
                 return format!(
-                    "was suspended until {}, and only one other officer has ended that: have a second run `tidewatch officer resume`",
+                    "was suspended until {}, and only one officer has ended that: have a second run `tidewatch officer resume`",
                     moment(until)
                 );
             }

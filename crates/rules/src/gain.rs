@@ -16,11 +16,66 @@ pub(crate) struct Gain {
     earlier: Option<Row>,
     /// How far the clock may have been behind, each with the log time until which it was. The delays fall.
     delays: Vec<(i64, i64)>,
+    backlog: Backlog,
+}
+
+/// Log time says nothing of a clock within a backlog. But rows are at most a period apart, so what the dates take beyond
+/// that may have been gained.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Backlog {
+    /// The date and the log time of the last row, and whether it was in a backlog.
+    last: Option<(i64, i64, bool)>,
+    /// What has been gained since each of some dates. The dates rise, and the gains fall.
+    gains: Vec<(i64, i64)>,
+}
+
+impl Backlog {
+    fn take(&mut self, terms: Terms<'_>, it: &Row) {
+        let (date, span_ms) = (it.date(), terms.rule.window_ms.max(terms.rule.hold_ms));
+        let Some(period_ms) = terms.period_ms.filter(|_| span_ms > 0) else { return };
+        let (then, logged, was_in) = self.last.unwrap_or((date, it.logged, false));
+        if it.is_late || it.is_copy || date == then && self.last.is_some() {
+            return;
+        }
+        let is_in = it.is_ahead || it.logged - date > terms.limit_ms() || was_in && it.logged == logged;
+        self.last = Some((date, it.logged, is_in));
+        // After a hole no window reaches back.
+        if !(0..=terms.step_ms_max()).contains(&(date - then)) {
+            return self.gains.clear();
+        }
+        if is_in || was_in {
+            self.gains.push((date, 0));
+            self.gains.iter_mut().for_each(|(_, ms)| *ms += date - then - period_ms);
+            shed(&mut self.gains);
+        }
+        self.gains.retain(|(until, ms)| *ms > 0 && date - until < span_ms + ms);
+    }
+
+    fn within(&self, span_ms: i64) -> i64 {
+        let date = self.last.map_or(0, |(date, ..)| date);
+        self.gains.iter().find(|(until, ms)| date - until < span_ms + ms).map_or(0, |(_, ms)| *ms)
+    }
+}
+
+/// Keeps those figures that no later one reaches, and joins the closest two if they are too many. None is ever understated.
+fn shed(figures: &mut Vec<(i64, i64)>) {
+    if let Some(newest) = figures.pop() {
+        figures.retain(|(_, other)| *other > newest.1);
+        figures.push(newest);
+    }
+    if figures.len() > DELAYS_MAX {
+        let step = |place: &usize| figures[place - 1].1 - figures[*place].1;
+        let closest = (1..figures.len()).min_by_key(step).unwrap_or(1);
+        figures[closest - 1].0 = figures.remove(closest).0;
+    }
 }
 
 impl Gain {
     /// Takes a new reading.
     pub(crate) fn take(&mut self, terms: Terms<'_>, it: &Row) {
+        if it.has_log_time {
+            self.backlog.take(terms, it);
+        }
         if !it.is_in_order() || !it.has_log_time {
             return;
         }
@@ -35,16 +90,11 @@ impl Gain {
         if earlier.map_or(last.is_timely(), |earlier| last.keeps_pace_with(&earlier)) {
             let delays = earlier.iter().chain([&last]).filter_map(Row::delay_ms);
             let delay_ms = delays.fold(terms.limit_ms() + SLACK_MS, i64::min);
-            self.delays.retain(|(_, other)| *other > delay_ms);
             self.delays.push((it.logged, delay_ms));
         }
         self.delays
             .retain(|(until, _)| it.logged - until < terms.rule.window_ms.max(terms.rule.hold_ms) + LAG_MS);
-        if self.delays.len() > DELAYS_MAX {
-            let step = |place: &usize| self.delays[place - 1].1 - self.delays[*place].1;
-            let closest = (1..self.delays.len()).min_by_key(step).unwrap_or(1);
-            self.delays[closest - 1].0 = self.delays.remove(closest).0;
-        }
+        shed(&mut self.delays);
     }
 
     /// The most that it has gained in this last span. The lag of log time can hide some gain even where none shows.
@@ -52,6 +102,7 @@ impl Gain {
         let Some(newest) = self.newest.filter(|_| span_ms > 0) else { return 0 };
         let most = self.delays.iter().find(|(until, _)| newest.logged - until < span_ms + LAG_MS);
         let shown = most.zip(newest.delay_ms()).map_or(0, |((_, then), now)| then - now);
+        let shown = shown.max(self.backlog.within(span_ms));
         // A delay that has grown proves no loss, since the earlier may be by a log time from before an outage.
         shown.max(0) + LAG_MS
     }

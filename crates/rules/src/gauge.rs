@@ -5,6 +5,7 @@ use tidewatch_proof::{Kind, LogTime, Payload, Reading};
 
 use crate::doubt::Doubt;
 use crate::high::High;
+use crate::lead::Lead;
 use crate::low::Low;
 use crate::order::{Order, Row};
 use crate::rule::Terms;
@@ -38,6 +39,7 @@ pub(crate) struct Gauge {
     /// The limit at that reading.
     limit_ms: i64,
     company: Company,
+    pub(crate) lead: Lead,
 }
 
 /// The other kinds in its last reading of the rule's kind, and whether each was in the one before that too.

@@ -19,6 +19,7 @@ mod file;
 mod gain;
 mod gauge;
 mod high;
+mod lead;
 mod low;
 mod moment;
 mod order;

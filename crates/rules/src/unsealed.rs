@@ -88,7 +88,7 @@ impl Watch {
             }
             let logged = LogTime::new(now.era(), reading.time_ms / 1_000).unwrap_or(now);
             let record = Record { index: u64::MAX - 1, logged, payload: &Payload::Reading(reading.clone()) };
-            if self.place(record) == Place::Outside
+            if matches!(self.place(record), Place::Outside | Place::AtEnd)
                 && let Some(Shown::High(vote)) = gauge.take(terms, record)
                 && date >= now_ms - leeway_ms
             {

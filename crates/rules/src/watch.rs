@@ -20,7 +20,7 @@ use crate::{Alert, Millionths, Moment, Record, Rule, Standing, Take, Vote};
 /// The most readings that an alert cites.
 pub const EVIDENCE_MAX: usize = 128;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 18);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 19);
 
 /// The three states of a gate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -167,7 +167,7 @@ impl Watch {
             if is_new && it.logged > self.known.time {
                 alerts.extend(self.pass(it.logged));
             }
-            self.known.suspended.begin(it);
+            self.known.suspended.begin(it, is_new);
             if it.is_empty() {
                 continue;
             }
@@ -188,14 +188,14 @@ impl Watch {
         alerts
     }
 
-    /// Whether an officer has this gauge out of use, at a time which the log may not have reached.
+    /// Whether a suspension hides this gauge's readings, at a time which the log may not have reached.
     pub fn is_suspended(&self, sensor: SensorId, now: LogTime) -> bool {
-        self.known.suspended.until(sensor, now.max(self.known.time)).is_some()
+        self.known.suspended.hides(sensor, now.max(self.known.time))
     }
 
     /// Whether its documents may depend on just where log time has leapt.
     pub fn needs_marks(&self) -> bool {
-        self.rule.take == Take::Silence || self.known.suspended.has_held
+        self.rule.take == Take::Silence || self.known.suspended.rests_on_marks
     }
 
     /// Takes the next record. Those of other gauges change nothing, and may be left out.
@@ -213,6 +213,7 @@ impl Watch {
         self.last = Some(at);
         if !matches!(record.payload, Payload::Reading(it) if it.is_import()) {
             alerts.extend(self.weigh(at, record, self.place(record)));
+            self.gauges.entry(sensor).and_modify(|it| it.lead.take(record));
         }
         alerts.extend(self.pass(record.logged));
         alerts
@@ -238,12 +239,12 @@ impl Watch {
         }
         // A silence that was taken over has no reading to fall due again.
         let is_back = |sensor: &SensorId, _: &mut Vote| {
-            !self.known.heard.contains_key(sensor) && self.known.suspended.until(*sensor, time).is_none()
+            !self.known.heard.contains_key(sensor) && !self.known.suspended.hides(*sensor, time)
         };
         self.known.high.extend(self.known.muted.extract_if(.., is_back));
         let is_silent = |sensor: &SensorId, heard: &mut Heard| {
             heard.pass(&self.rule, *sensor, before, time);
-            heard.is_overdue(&self.rule, *sensor, time) && self.known.suspended.until(*sensor, time).is_none()
+            heard.is_overdue(&self.rule, *sensor, time) && !self.known.suspended.hides(*sensor, time)
         };
         if before != time {
             let mut silent = Vec::from_iter(self.known.heard.extract_if(.., is_silent));
@@ -447,7 +448,7 @@ impl Watch {
     }
 
     pub(crate) fn place(&self, record: Record<'_>) -> Place {
-        self.known.suspended.place(record)
+        self.known.suspended.place(record, self.gauge(record.sensor()).map_or(0, |it| it.lead.least_ms()))
     }
 
     /// Lets a record show as much as its place allows.
@@ -464,7 +465,7 @@ impl Watch {
             }
             Place::Inside | Place::Open => {
                 if place == Place::Open {
-                    self.known.suspended.hold(at, record, sensor);
+                    self.known.suspended.hold(at, record);
                 }
                 self.hide(record);
                 None
@@ -595,7 +596,7 @@ impl Watch {
         }
     }
 
-    /// Until when a suspension would have run that only one other officer has ended. The gauge shows nothing low before that.
+    /// Until when a suspension would have run that only one officer has ended. The gauge shows nothing low before that.
     fn cut_short(&self, sensor: SensorId, index: u64, now: LogTime) -> Option<LogTime> {
         self.known.suspended.cut_short(sensor, now).find(|it| self.rule.trusts(it, index)).map(|it| it.until)
     }

@@ -59,7 +59,7 @@ pub(crate) fn of<'a>(survey: Survey, logged_ms: u64, lookout: &'a Lookout, is_se
     let shift = Shift::of(&lookout.alerts, minutes, survey.time_ms);
     let last = BTreeMap::from_iter(minutes.book.suspensions(0).map(|it| (it.gauge, it)));
     let reason = |gauge| minutes.reasons.get(gauge).map_or("", |it| it);
-    let suspended = last.into_values().filter(|it| now < it.until);
+    let suspended = last.into_values().filter(|it| it.runs_at(now));
     let is_unstated = |it: &Gauge| {
         matches!(it.state, Reporting::OnTime | Reporting::Late)
             && !it.values.contains_key(&level)

@@ -14,6 +14,8 @@ use crate::{Corrections, Dated, Hash, LogTime, Roster, SensorId, Sheet, Statemen
 
 /// A statement that is logged later than this after its date has no effect, so nobody can hold one back for a better day.
 const LATE_MS_MAX: u64 = 3_600_000;
+/// The longest suspension that its own officer can end alone. It would soon have run out with nobody's word.
+const OWN_END_SECONDS_MAX: u64 = 86_400;
 /// A proposal lapses after this long, or once its officer has made so many more.
 const PROPOSAL_SECONDS_MAX: u64 = 7 * 86_400;
 const PROPOSALS_MAX: usize = 8;
@@ -101,15 +103,40 @@ pub struct Suspension {
     pub logged: LogTime,
     /// When the gauge's unbroken time out of use began.
     pub since: LogTime,
-    /// When it ends. A new era of log time ends it too.
+    /// When it ends.
     pub until: LogTime,
 }
 
 impl Suspension {
-    /// The places, among one gauge's in the log's order, of each officer's last word that has not run out by its own terms.
+    /// Whether it has yet to run out by its own terms. Once the nodes' clocks are set back, it goes by what they then say.
+    pub fn runs_at(&self, now: LogTime) -> bool {
+        let is_later_era = now.era() > self.until.era();
+        now < self.until || is_later_era && self.logged < self.until && now.seconds() < self.until.seconds()
+    }
+
+    /// Whether it would have had no effect if it had been logged at this time.
+    pub fn would_be_late_at(&self, time: LogTime) -> bool {
+        time.seconds_since(self.logged).is_some_and(|seconds| 1_000 * seconds > LATE_MS_MAX)
+    }
+
+    /// The places, among one gauge's in the log's order, of those that have not run out and that their officers have not ended.
+    /// An officer's later word ends a long one only once another officer has spoken too.
     pub fn standing(all: &[Self], now: LogTime) -> impl Iterator<Item = usize> {
         let is_last = |place: usize| all[place + 1..].iter().all(|it| it.officer != all[place].officer);
-        (0..all.len()).filter(move |place| now < all[*place].until && is_last(*place))
+        let is_long = |it: &Self| it.until.seconds_since(it.logged) > Some(OWN_END_SECONDS_MAX);
+        let by_one =
+            (0..all.len()).rev().take_while(|place| all[*place].officer == all[all.len() - 1].officer);
+        let longest = by_one
+            .filter(|place| is_long(&all[*place]))
+            .max_by_key(|place| (all[*place].until.seconds(), *place));
+        (0..all.len())
+            .filter(move |&place| all[place].runs_at(now) && (is_last(place) || longest == Some(place)))
+    }
+
+    /// Those of them that no two officers have ended since.
+    pub fn cut_short(all: &[Self], now: LogTime) -> impl Iterator<Item = &Self> {
+        let is_by_one = |place: &usize| all[place + 1..].windows(2).all(|it| it[0].officer == it[1].officer);
+        Self::standing(all, now).filter(is_by_one).map(|place| &all[place])
     }
 
     /// Takes out those of one gauge that need not be remembered, and returns them. No officer can so push out what another has
@@ -203,7 +230,7 @@ impl Book {
 
     /// The suspension that a gauge is under at this log time.
     pub fn suspension(&self, gauge: SensorId, now: LogTime) -> Option<&Suspension> {
-        self.suspensions(0).rfind(|it| it.gauge == gauge).filter(|it| now < it.until)
+        self.suspensions(0).rfind(|it| it.gauge == gauge).filter(|it| it.runs_at(now))
     }
 
     /// The corrections that are in force.
@@ -278,7 +305,8 @@ impl Book {
         Ok(Effect::Holds)
     }
 
-    fn suspensions_of(&self, gauge: SensorId) -> Vec<Suspension> {
+    /// One gauge's suspensions, in the log's order.
+    pub fn suspensions_of(&self, gauge: SensorId) -> Vec<Suspension> {
         self.suspensions(0).filter(|it| it.gauge == gauge).copied().collect()
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::prelude::*;
 use tidewatch_rules::Answer;
 
-use crate::log::Log;
+use crate::log::{self, Log, rise_in_an_outage};
 
 const SUM: &str = "kind = 'rain'; take = 'sum'; window = '10m'; above = 9.9";
 const RISE: &str = "kind = 'level'; take = 'rise'; window = '10m'; above = 9.9";
@@ -88,4 +88,13 @@ fn no_drift_or_step_of_a_clock_opens_a_gate_in_a_flood() {
     }
     assert!(faults.is_empty(), "{} worlds are clear in a flood: {faults:?}", faults.len());
     assert!(clear > 50_000, "{clear}");
+}
+
+#[test]
+fn a_clock_that_falls_behind_and_is_set_right_in_one_outage_shortens_no_window() {
+    assert_eq!(rise_in_an_outage(Log::with_period(2, log::RISE), 0, false), Answer::Alert);
+    for (lag_s, is_stale) in (0..=600).step_by(30).flat_map(|it| [(it, false), (it, true)]) {
+        let answer = rise_in_an_outage(Log::with_period(2, log::RISE), lag_s, is_stale);
+        assert_ne!(answer, Answer::Clear, "the window is cut short by {lag_s} s");
+    }
 }

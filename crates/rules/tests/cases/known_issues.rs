@@ -74,20 +74,16 @@ fn known_issue_rain_that_is_sent_again_on_time_counts_once() {
     assert_eq!(Log::with_period(15, SUM).live(0, &rows), "....", "a false alert");
 }
 
-/// The river rises 0.52 m in 14 minutes from minute 30 on. In the outage the clock loses two minutes, and gains them again.
+/// The gate says `unknown`, since the rows may as well have been late.
 #[test]
-#[should_panic(expected = "the window is cut short")]
-fn known_issue_a_clock_that_falls_behind_and_is_set_right_in_one_outage_shortens_no_window() {
-    let answer = |lag_s: u64| {
-        let mut log = Log::with_period(2, RISE);
-        log.live(0, &every_two_minutes(0..18, |_| 1.0));
-        for minute in (18..=48_u64).step_by(2) {
-            let behind_s = lag_s * 6_u64.saturating_sub(minute.abs_diff(32) / 2) / 6;
-            let level = 1.0 + 0.52 * minute.saturating_sub(30) as f64 / 14.0;
-            log.at_minute(minute.max(44)).read(0, 60 * minute - behind_s, &format!("level={level:.3}"));
-        }
-        log.answer()
-    };
-    assert_eq!(answer(0), Answer::Alert);
-    assert_eq!(answer(120), Answer::Alert, "the window is cut short");
+#[should_panic(expected = "no alert")]
+fn known_issue_a_rise_under_a_clock_that_falls_behind_and_is_set_right_in_one_outage_has_its_alert() {
+    assert_eq!(rise_in_an_outage(Log::with_period(2, RISE), 120, false), Answer::Alert, "no alert");
+}
+
+/// Nothing says how far apart its rows were made.
+#[test]
+#[should_panic(expected = "clear in a flood")]
+fn known_issue_a_clock_that_is_set_right_in_an_outage_shortens_no_window_of_a_gauge_with_no_period() {
+    assert_ne!(rise_in_an_outage(Log::new(RISE), 240, false), Answer::Clear, "clear in a flood");
 }

@@ -201,3 +201,16 @@ pub(crate) fn rises_out_of_silences_agree(ends: [u64; 2]) -> bool {
     }
     !alerts.is_empty()
 }
+
+/// The river rises 0.52 m in 14 minutes from minute 30 on. In an outage the clock loses so many seconds, and gains them again.
+/// The backlog's log time may be from before the outage.
+pub(crate) fn rise_in_an_outage(mut log: Log, lag_s: u64, is_stale: bool) -> Answer {
+    log.live(0, &every_two_minutes(0..18, |_| 1.0));
+    for minute in (18..=48_u64).step_by(2) {
+        let behind_s = lag_s * 6_u64.saturating_sub(minute.abs_diff(32) / 2) / 6;
+        let level = 1.0 + 0.52 * minute.saturating_sub(30) as f64 / 14.0;
+        log.at_minute(if is_stale && minute <= 44 { 16 } else { minute.max(44) });
+        log.read(0, 60 * minute - behind_s, &format!("level={level:.3}"));
+    }
+    log.answer()
+}

@@ -21,6 +21,7 @@ struct Night {
     log: Vec<Stretch>,
     documents: Vec<tidewatch_rules::Alert>,
     minute: u64,
+    era: u16,
 }
 
 impl Night {
@@ -33,11 +34,17 @@ impl Night {
         let watch =
             Watch::new(Rules::from_toml(&one_rule(keys), &roster).expect("a sound rule").rules.remove(0), 0);
         let (book, log, documents) = Default::default();
-        Self { roster, book, watches: [watch.clone(), watch], log, documents, minute: 0 }
+        Self { roster, book, watches: [watch.clone(), watch], log, documents, minute: 0, era: 0 }
     }
 
     fn now(&self) -> LogTime {
-        LogTime::new(0, 1_800_000_000 + 60 * self.minute).expect("a time")
+        LogTime::new(self.era, 1_800_000_000 + 60 * self.minute).expect("a time")
+    }
+
+    /// Sets the nodes' clocks back, and the gauges' with them.
+    fn set_back(&mut self, minutes: u64) {
+        (self.era, self.minute) = (self.era + 1, self.minute - minutes);
+        self.append(Vec::new());
     }
 
     fn append(&mut self, entries: Vec<Entry>) {
@@ -63,6 +70,10 @@ impl Night {
             0 => Statement::Resumption { gauge, reason },
             _ => Statement::Suspension { gauge, seconds: 60 * minutes, reason },
         };
+        self.say(officer, &statement)
+    }
+
+    fn say(&mut self, officer: SensorId, statement: &Statement) -> Answer {
         let (bytes, time_ms) =
             (statement.to_bytes().expect("it fits"), self.now().unix_ms().expect("a time"));
         let sheets = Sheet::cut(&bytes, officer, self.book.last_number(officer), time_ms);
@@ -260,7 +271,7 @@ fn one_key_cannot_open_a_gate_by_ending_another_officers_suspension() {
         let mut newcomer = Watch::new(night.watches[0].rule().clone(), 0);
         newcomer.heed(&night.book);
         night.log.iter().for_each(|it| _ = it.run(&mut newcomer, 0));
-        assert!(newcomer.state(night.now()).why.unwrap().contains("only one other officer"));
+        assert!(newcomer.state(night.now()).why.unwrap().contains("only one officer"));
         assert_eq!(night.suspend_as(second, 0, 0), Clear);
     }
 }
@@ -298,48 +309,110 @@ fn one_key_brings_about_no_all_clear_by_ending_another_officers_suspension() {
 /// A thief with that key says just what its officer would say after a repair.
 #[test]
 #[should_panic(expected = "one key has opened the gate")]
-fn known_issue_one_key_cannot_open_a_gate_by_ending_its_own_suspension() {
+fn known_issue_one_key_cannot_open_a_gate_by_ending_its_own_suspension_of_hours() {
     let mut night = Night::new(ONE);
     assert_eq!([night.suspend(0, 600), night.tick(&[0.0]), night.suspend(0, 0)], [Unknown; 3]);
     assert_eq!([(); 3].map(|()| night.tick(&[0.0])), [Unknown; 3], "one key has opened the gate");
 }
 
+/// The thief resumes the gauge or shortens its suspension, at once or by steps until the book is full.
 #[test]
-#[should_panic(expected = "the suspension has ended")]
-fn known_issue_a_suspension_outlasts_a_step_back_of_the_nodes_clocks() {
+fn one_key_cannot_open_a_gate_by_ending_its_own_suspension_of_over_a_day() {
+    let steps = Vec::from_iter((0..200).rev().map(|step| 40 * step));
+    for words in [&[0][..], &[1], &[600, 0], &[0, 0], &steps] {
+        let mut night = Night::new(ONE);
+        assert_eq!([night.tick(&[5.0]), night.suspend(0, 7 * 1_440)], [Alert, Unknown]);
+        for minutes in words {
+            assert_eq!([night.tick(&[0.0]), night.suspend(0, *minutes)], [Unknown; 2]);
+        }
+        assert_eq!([(); 5].map(|()| night.tick(&[0.0])), [Unknown; 5], "one key has opened the gate");
+        assert!(night.documents.len() == 1 && night.book.suspensions(0).count() <= Book::SUSPENSIONS_MAX + 2);
+        assert_eq!([night.tick(&[5.0]), night.tick(&[0.0])], [Alert, Unknown]);
+        assert_eq!([night.suspend_as(OFFICERS[1], 0, 0), night.tick(&[0.0])], [Clear; 2]);
+    }
+}
+
+#[test]
+fn after_a_step_back_of_the_nodes_clocks_a_suspended_gauge_can_alert_and_opens_no_gate() {
+    for (back, is_resumed) in [(2, false), (2, true), (500_000, true)] {
+        let mut night = Night::new(ONE);
+        night.minute = 600_000;
+        assert_eq!([night.tick(&[1.0]), night.suspend(0, 10), night.tick(&[0.0])], [Clear, Unknown, Unknown]);
+        night.set_back(back);
+        assert_eq!([(); 9].map(|()| night.tick(&[0.0])), [Unknown; 9], "the suspension has ended");
+        assert!(night.book.suspension(SensorId(0), night.now()).is_some());
+        if is_resumed {
+            night.suspend(0, 0);
+        }
+        assert_eq!([(); 5].map(|()| night.tick(&[1.0]))[4], Clear);
+        night.set_back(2);
+        assert!(!is_resumed || [(); 4].map(|()| night.tick(&[1.0]))[3] == Clear, "it is suspended again");
+    }
     let mut night = Night::new(ONE);
+    night.minute = 10;
     night.suspend(0, 600);
-    let time = LogTime::new(1, night.now().seconds().unwrap() - 120).unwrap();
-    assert!(night.watches[0].is_suspended(SensorId(0), time), "the suspension has ended");
+    night.set_back(2);
+    assert_eq!([night.tick(&[9.0]), night.tick(&[0.0]), night.tick(&[0.0])], [Alert; 3]);
 }
 
 /// The valley is down for a minute, which is no leap that every follower sees. The clock is three minutes ahead.
 #[test]
-#[should_panic(expected = "the flood is hidden")]
-fn known_issue_a_suspension_that_ends_in_a_short_outage_hides_no_flood_under_a_fast_clock() {
-    let mut night = Night::new(ONE);
-    night.tick(&[1.0]);
-    night.suspend(0, 1);
-    night.report(0, night.minute + 4, 9.0);
-    night.minute += 1;
-    night.append(Vec::new());
-    assert_eq!(night.tick(&[]), Alert, "the flood is hidden");
+fn a_suspension_that_ends_in_a_short_outage_hides_no_flood_under_a_fast_clock() {
+    for (was_ahead, made, answer) in [(0, 1, Alert), (3, 1, Alert), (3, 0, Unknown)] {
+        let mut night = Night::new(ONE);
+        night.tick(&[]);
+        night.report(0, night.minute + was_ahead, 1.0);
+        night.suspend(0, 1);
+        night.report(0, night.minute + made + 3, 9.0);
+        night.minute += 1;
+        night.append(Vec::new());
+        assert_eq!(night.tick(&[]), answer);
+    }
 }
 
-/// Its log time is still that at which it was signed, and a book has no other.
+/// Its log time is still that at which it was signed, and so is that of the backlog behind it.
+#[test]
+fn a_suspension_that_may_have_waited_through_an_outage_of_hours_hides_no_flood_and_opens_no_gate() {
+    for (minutes, is_saved_first, outage) in
+        [(600, false, 300), (60, false, 300), (600, true, 300), (600, false, 50)]
+    {
+        for is_in_backlog in [false, true] {
+            let mut night = Night::new(ONE);
+            night.tick(&[1.0]);
+            night.suspend(0, minutes);
+            if is_saved_first {
+                night.tick(&[]);
+            }
+            if is_in_backlog {
+                night.report(0, 40, 9.0);
+            }
+            night.minute += outage;
+            night.append(Vec::new());
+            if !is_in_backlog {
+                assert!(minutes < 300 || [(); 3].map(|()| night.tick(&[0.0])) == [Unknown; 3]);
+                night.report(0, 40, 9.0);
+            }
+            let is_hidden = is_saved_first || outage < 60;
+            assert_eq!(night.answer(), if is_hidden { Unknown } else { Alert });
+        }
+    }
+}
+
+/// Its log time is that at which it was signed, and a book has no other.
 #[test]
 #[should_panic(expected = "it has taken effect")]
-fn known_issue_a_statement_that_has_waited_through_an_outage_of_hours_has_no_effect() {
+fn known_issue_an_approval_that_has_waited_through_an_outage_of_hours_has_no_effect() {
     let mut night = Night::new(ONE);
-    night.tick(&[1.0]);
-    night.suspend(0, 600);
+    night.say(OFFICERS[0], &Statement::Rules { text: one_rule(ONE), reason: "why".into() });
+    let proposal = night.book.proposals(&night.roster, 99, night.now()).next().unwrap().digest;
+    night.say(OFFICERS[1], &Statement::Approval { proposal });
     night.minute += 300;
     night.append(Vec::new());
-    assert!(night.book.suspension(SensorId(0), night.now()).is_none(), "it has taken effect");
+    assert!(night.book.rules().is_none(), "it has taken effect");
 }
 
 #[test]
-fn a_new_era_ends_a_suspension_for_the_readings_that_are_dated_in_it_too() {
+fn in_a_new_era_a_suspension_hides_no_reading_that_is_dated_in_it() {
     let mut night = Night::new(ONE);
     night.minute = 600;
     night.suspend(0, 600);

@@ -19,6 +19,8 @@ pub(crate) struct Model<'a> {
     world: &'a World,
     /// The times out of use.
     spans: Vec<Range<i64>>,
+    /// The beginnings of those whose statements may have waited through an outage of an hour, for all that the log shows.
+    may_be_late: Vec<i64>,
     /// By when they were made.
     pub(crate) saved: BTreeMap<i64, Saved>,
     by_index: BTreeMap<u64, Saved>,
@@ -35,6 +37,7 @@ impl<'a> Model<'a> {
         Self {
             world,
             spans: Vec::new(),
+            may_be_late: Vec::new(),
             saved: BTreeMap::new(),
             by_index: BTreeMap::new(),
             heard_logged: LogTime::NONE,
@@ -46,10 +49,11 @@ impl<'a> Model<'a> {
 
     pub(crate) fn take(&mut self, round: &Round) {
         for (index, &row) in (round.stretch.from..).zip(&round.rows) {
-            let is_hidden = self.spans.iter().any(|it| it.contains(&row.dated));
+            let span = self.spans.iter().find(|it| it.contains(&row.dated));
+            let is_hidden = span.is_some_and(|it| !self.may_be_late.contains(&it.start));
             // No light follower sees an outage of under a minute, so only its date tells that a row came after the end.
             let is_after = |it: &Range<i64>| row.dated >= it.end || round.now >= it.end + 70;
-            let counts = !is_hidden && self.spans.iter().all(is_after);
+            let counts = span.is_none() && self.spans.iter().all(is_after);
             self.saved.entry(row.made).or_insert(Saved { row, is_hidden, counts });
             self.by_index.insert(index, Saved { row, is_hidden, counts });
             self.heard = Some(round.now);
@@ -59,7 +63,12 @@ impl<'a> Model<'a> {
         let Some(span) = round.statement.clone() else { return };
         match self.spans.last_mut().filter(|it| span.start < it.end) {
             Some(running) => running.end = span.end,
-            None => self.spans.push(span),
+            None => self.spans.push(span.clone()),
+        }
+        let within_the_hour = |it: &&Round| it.now >= round.now && it.now <= span.start + 3_600;
+        let at_work = self.world.rounds.iter().filter(within_the_hour).filter(|it| !it.is_stale);
+        if at_work.count() as i64 * self.world.terms.step() <= 60 {
+            self.may_be_late.push(span.start);
         }
         self.said = Some(round.now);
     }

@@ -86,6 +86,11 @@ impl Terms {
         )
     }
 
+    /// The seconds between two rounds of a valley that is at work.
+    pub(crate) fn step(&self) -> i64 {
+        if self.period < 900 { self.period.min(5) } else { 50 }
+    }
+
     fn draw(seed: u64, rng: &mut StdRng) -> Self {
         let take = [Take::Latest, Take::Sum, Take::Latest, Take::Rise, Take::Silence][seed as usize % 5];
         let period = PERIODS[rng.random_range(0..PERIODS.len())];
@@ -146,8 +151,7 @@ impl World {
     }
 
     fn run(&mut self, rng: &mut StdRng) {
-        let (period, step) =
-            (self.terms.period, if self.terms.period < 900 { self.terms.period.min(5) } else { 50 });
+        let (period, step) = (self.terms.period, self.terms.step());
         let mut logger = Logger { due: period, flood: 0, dead: 0, waiting: Vec::new(), sent: Vec::new() };
         let (mut now, mut logged, mut stale, mut statements, mut until) = (0, 0, 0, 0, 0);
         for _ in 0..400 * period / step {

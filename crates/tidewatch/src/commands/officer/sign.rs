@@ -7,14 +7,15 @@ use anyhow::{Context, bail, ensure};
 use futures_util::future::try_join_all;
 use tidewatch_client::{ReadError, Reader};
 use tidewatch_proof::{
-    Book, Dated, Effect, Entry, LogTime, Receipt, SensorId, SensorSecret, Sheet, Statement, secret_file,
+    Book, Dated, Effect, Entry, LogTime, Receipt, SensorId, SensorSecret, Sheet, Statement, Suspension,
+    secret_file,
 };
 use tokio::time::{sleep, timeout};
 
 use super::{Minutes, words};
 use crate::commands::connect::Connect;
 use crate::commands::not_a_key;
-use crate::output::say;
+use crate::output::{say, warn};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const LOOK_FIRST: &str = "look at `tidewatch officer log` before you say it again";
@@ -69,7 +70,7 @@ impl Signer {
         let unread =
             || format!("it is saved at index {index}, but what came of it could not be read: {LOOK_FIRST}");
         let statements = reader.statements_before(index + 1).await.with_context(unread)?;
-        let Minutes { roster, acts, .. } = Minutes::of(&reader, &statements);
+        let Minutes { roster, acts, book, .. } = Minutes::of(&reader, &statements);
         let act = acts.iter().find(|it| it.index == index).with_context(unread)?;
         if let Effect::Void(why) = act.effect {
             bail!("it is saved at index {index}, but has no effect: {why}");
@@ -77,6 +78,13 @@ impl Signer {
         say(if self.json { words::json(&roster, act).to_string() } else { words::line(&roster, act) })?;
         if act.effect == Effect::Waits && !self.json {
             say(format!("It takes effect once another officer runs: tidewatch officer approve {index}"))?;
+        }
+        if let Statement::Resumption { gauge, .. } = statement
+            && Suspension::cut_short(&book.suspensions_of(gauge), act.logged).next().is_some()
+        {
+            warn(
+                "the gauge stays in doubt until another officer resumes it too, or its suspension would have run out",
+            );
         }
         written
     }

@@ -485,7 +485,7 @@ fn a_gauge_that_another_officer_resumes_opens_no_gate_until_a_second_agrees_or_t
         say(&site, "ann", "suspend gauge-0 --for 1h --reason stuck");
         say(&site, "bob", "resume gauge-0 --reason thief");
         site.submit(0, "level=1");
-        expect(&site, &["light"], UNKNOWN, "only one other officer");
+        expect(&site, &["light"], UNKNOWN, "only one officer");
         if is_rekeyed {
             enact(&site, "rekey new.toml");
         } else {
