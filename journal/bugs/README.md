@@ -623,3 +623,8 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A step back of the nodes' clocks ended every suspension](bug-a-new-era-ended-suspensions.md)
 - [A suspension hid floods for which its log time did not vouch](bug-suspensions-hid-floods-in-outages.md)
 - [A clock that was set right within an outage cut a window short](bug-a-clock-gained-within-a-backlog.md)
+- [A restart after an edit moved an all-clear to a later reading](bug-a-restart-lost-a-waiting-all-clear.md)
+- [An edited rule missed a gauge that had drowned long before](bug-an-edit-missed-a-long-drowned-gauge.md)
+- [A follower that was stopped during a change of the rules sent other documents](bug-a-stop-in-a-switch-sent-other-documents.md)
+- [A renamed rule's alert never ended](bug-a-renamed-rules-alert-never-ended.md)
+- [A new flood passed for a copy of an old one, and a calm reading for an alert](bug-a-flood-passed-for-a-forgotten-one.md)

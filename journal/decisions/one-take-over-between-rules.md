@@ -24,3 +24,10 @@ Its first form demanded that a backlog lowers no high gauge at all, and failed a
 - **A slow follower still sends its stand-in's documents,** and later ones refer to them. To end that, the bookmark must hold the switch that is pending, with what was told at it, and a queue of further switches. Only then can `Slow` and the excuses in `Replay::judge` go. That was too much for the time, and half of it would have made true documents false.
 - **The page has its own reading back,** and its own test of invalid figures in `river/floods.rs`. It reads ever further back, where a follower stops at 50,000 entries or the rule's reach. So after a lowered threshold the page can say `alert` for a gauge that drowned long before, while a gate says `unknown`. Neither says `clear`. `known_issue_a_lowered_threshold_raises_a_gauge_that_drowned_long_before` shows it.
 - The model has no pauses, renames, sums or silences, and drives `Heir`, not the follower's loop.
+
+## A second attempt
+
+We set out to delete two of the three, and did not. Four of their differences were mended one by one: [a stop during a switch](../bugs/bug-a-stop-in-a-switch-sent-other-documents.md), [an all-clear that waits](../bugs/bug-a-restart-lost-a-waiting-all-clear.md), [a gauge that drowned long before](../bugs/bug-an-edit-missed-a-long-drowned-gauge.md) and [a renamed rule](../bugs/bug-a-renamed-rules-alert-never-ended.md).
+
+Documents cannot depend on the log alone while two other things hold. An edited rule's alert may be at a reading from before the edit, and no flood waits over 30 s. A follower that cannot get those readings in time must then send another document, or none.
+So `Slow` can go only if an edit's alert is always at a reading after it, and a window begins empty. That would miss the drowned gauge, and the storm that is half over. The page still reads back in its own way, and runs only the newest version.

@@ -248,6 +248,12 @@ impl<'a> Case<'a> {
     }
 }
 
+impl Run {
+    fn watches_mut(&mut self) -> impl Iterator<Item = &mut Watch> {
+        self.lineage.iter_mut().flat_map(|(it, _)| it.watches_mut()).chain([&mut self.watch])
+    }
+}
+
 impl Replay {
     /// `from` is where the followers began whose documents do not say.
     pub fn new(cases: &[Case<'_>], from: u64) -> Self {
@@ -295,8 +301,7 @@ impl Replay {
     #[must_use]
     pub fn heeding(mut self, book: &Book) -> Self {
         for run in self.runs.values_mut() {
-            run.watch.heed(book);
-            run.lineage.iter_mut().for_each(|(lineage, _)| lineage.heed(book));
+            run.watches_mut().for_each(|it| it.heed(book));
         }
         self
     }
@@ -306,6 +311,7 @@ impl Replay {
         let own = |gauge: &SensorId| evidence.histories.iter().any(|it| it.sensor == *gauge);
         for run in self.runs.values_mut() {
             run.lineage.take_if(|(lineage, _)| !lineage.gauges().all(own));
+            run.watches_mut().for_each(Watch::do_without_marks);
         }
         let extract = evident::extract(evidence, self.gauges().into_iter())?;
         let from = extract.from;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tidewatch_proof::{Book, LogTime, Payload, SensorId};
+use tidewatch_proof::{LogTime, Payload, SensorId};
 use tidewatch_rules::{Alert, Moment, Record, Rule, Standing, Take, Vote, Watch};
 
 use crate::dating::Stretch;
@@ -62,6 +62,7 @@ pub fn inherited(mut told: Standing, measure: (u8, u8), rule: &Rule) -> Standing
     told.high.retain(|gauge, _| measure == rule.measure() && rule.watches(*gauge));
     told.crests.retain(|gauge, _| told.high.contains_key(gauge));
     told.raised.retain(|gauge, _| has_subject(rule, *gauge));
+    told.endings.clear();
     told
 }
 
@@ -78,6 +79,11 @@ impl Heir {
 
     pub(crate) fn watch_mut(&mut self) -> &mut Watch {
         &mut self.watch
+    }
+
+    /// The gauges that it has found high.
+    pub(crate) fn high(&self) -> impl Iterator<Item = SensorId> {
+        self.watch.standing().high.into_keys()
     }
 
     /// Takes a stretch's entries from this index on.
@@ -174,12 +180,8 @@ impl Lineage {
         self.coming.iter().flat_map(|it| it.watch.rule().gauges.keys())
     }
 
-    pub(crate) fn heed(&mut self, book: &Book) {
-        self.in_force
-            .iter_mut()
-            .chain(&mut self.stand_in)
-            .chain(self.coming.iter_mut().map(Heir::watch_mut))
-            .for_each(|it| it.heed(book));
+    pub(crate) fn watches_mut(&mut self) -> impl Iterator<Item = &mut Watch> {
+        self.in_force.iter_mut().chain(&mut self.stand_in).chain(self.coming.iter_mut().map(Heir::watch_mut))
     }
 
     /// Whether its last version may yet give a document at this index, which it has read.

@@ -130,7 +130,10 @@ impl<'a> Follower<'a> {
 
     fn take_over(&mut self, rounds: std::ops::Range<usize>) {
         let (rule, all) = (&self.world.versions[self.version].1.rules[0], &self.world.rounds);
-        let told = inherited(self.watch.standing(), self.watch.rule().measure(), rule);
+        let told = match self.watch.standing() {
+            told if self.watch.rule().condition() == rule.condition() => told,
+            told => inherited(told, self.watch.rule().measure(), rule),
+        };
         let (from, start, time) = (all[rounds.start].from, all[rounds.end].from, all[rounds.end - 1].time);
         let mut heir = Heir::new(Watch::new(rule.clone(), from), from, start);
         all[rounds].iter().for_each(|it| heir.read(it, 0));
@@ -224,4 +227,19 @@ fn no_kill_and_no_backlog_lowers_a_gauge_however_little_is_read_again() {
             (round > 0 && random.random_ratio(1, 5)).then(|| round.saturating_sub(random.random_range(0..20)))
         });
     }
+}
+
+#[test]
+fn a_follower_that_loses_its_cache_after_an_edit_gives_its_documents_at_the_same_readings() {
+    let places = |it: Follower<'_>| {
+        Vec::from_iter(it.documents.into_iter().map(|(_, it)| (it.at, it.gauge, it.clears, it.updates)))
+    };
+    let differs = |seed: &u64| {
+        let random = &mut StdRng::seed_from_u64(*seed);
+        let world = World::new(random);
+        let killed =
+            Follower::through(*seed, &world, |round| (round > 0 && random.random_ratio(1, 5)).then_some(0));
+        places(killed) != places(Follower::through(*seed, &world, |_| None))
+    };
+    assert_eq!(Vec::from_iter((0..SEEDS).filter(differs)), [0; 0]);
 }

@@ -49,6 +49,8 @@ pub struct Standing {
     pub raised: BTreeMap<Option<SensorId>, Vec<Moment>>,
     /// The number of alerts and all-clears.
     pub changes: u64,
+    /// The all-clears that wait for log time to move on from this. They hold only under the very same condition.
+    pub endings: Vec<(LogTime, Alert)>,
 }
 
 impl Alert {

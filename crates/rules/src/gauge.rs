@@ -100,7 +100,7 @@ impl Gauge {
             }
             return None;
         }
-        if !self.high.admits(&it, &self.order) {
+        if !self.high.admits(terms, &it, &self.order) {
             self.low.take_copy(terms, &it, &self.high, &self.order);
             return None;
         }

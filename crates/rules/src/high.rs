@@ -5,7 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::order::{Order, Row};
+use crate::order::{LEVEL_BYTES, Order, Row};
+use crate::recent::Recent;
 use crate::rule::Terms;
 use crate::window::{BUCKETS, Past, Sample, Series};
 use crate::{LAG_MS, SLACK_MS, Take, Vote, WRONG_MS_MAX};
@@ -36,6 +37,9 @@ pub(crate) struct High {
     pub(crate) follows_gap: bool,
     /// The first and the last date of any flood.
     floods: Option<(i64, i64)>,
+    /// Its last high levels, which calm ones do not push out, and the latest date among those that it has forgotten.
+    highs: Recent,
+    highs_forgotten_until: Option<i64>,
     leap: Option<Leap>,
 }
 
@@ -52,11 +56,17 @@ struct Leap {
 impl High {
     /// Whether a reading counts as new. One that looks like a copy does if its clock keeps pace with log time, as a clock
     /// does that was set back, or if it is a further tip of a bucket within one timestamp.
-    pub(crate) fn admits(&mut self, it: &Row, order: &Order) -> bool {
+    pub(crate) fn admits(&mut self, terms: Terms<'_>, it: &Row, order: &Order) -> bool {
         let (date, before) = (it.date(), self.last.unwrap_or(*it));
         self.past.unpack_for(date, self.by_date.as_mut().unwrap_or(&mut self.as_they_came));
-        let is_known =
-            || self.floods.is_some_and(|it| (it.0..=it.1).contains(&date)) || self.by_date().spans(date);
+        let is_known = || match it.sample.value {
+            level if terms.rule.take == Take::Latest && level > terms.limits.above.0 => {
+                let is_in_flood = self.floods.is_some_and(|it| it.0 <= date);
+                is_in_flood && Some(date) <= self.highs_forgotten_until
+                    || self.highs.values_at(date).any(|it| it == level)
+            }
+            _ => self.floods.is_some_and(|it| (it.0..=it.1).contains(&date)) || self.by_date().spans(date),
+        };
         let may_be_copy = it.is_copy || it.is_late && Some(date) <= order.forgotten_until && is_known();
         self.in_a_row = if date == before.date() { self.in_a_row.saturating_add(1) } else { 0 };
         let is_new = !may_be_copy || self.in_a_row > self.tips || it.keeps_pace_with(&before);
@@ -72,7 +82,10 @@ impl High {
         let (rule, sample, before) = (terms.rule, it.sample, self.last.replace(*it));
         let flood = if rule.take == Take::Latest {
             let window = self.by_date().window(terms, sample);
-            (window.figure() > terms.limits.above).then(|| (window.vote(), sample.at))?
+            let vote = (window.figure() > terms.limits.above).then(|| window.vote())?;
+            let forgotten = self.highs.push(sample.at, sample.value, LEVEL_BYTES);
+            self.highs_forgotten_until = self.highs_forgotten_until.max(forgotten);
+            (vote, sample.at)
         } else {
             let withheld = self.settle_leap(it, before.unwrap_or(*it));
             let placed = self.add(terms, it, before.unwrap_or(*it));

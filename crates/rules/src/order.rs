@@ -7,7 +7,7 @@ use crate::window::Sample;
 use crate::{SLACK_MS, Take};
 
 /// The bytes in which a gauge's levels are remembered. Rain has no such limit, since a copy or a correction changes a sum.
-const LEVEL_BYTES: usize = 2_048;
+pub(crate) const LEVEL_BYTES: usize = 2_048;
 
 /// A reading with both its times, and what is doubtful about it. With none of these doubts it is *in order*.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]

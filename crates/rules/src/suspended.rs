@@ -35,6 +35,9 @@ pub(crate) struct Suspended {
     coming: VecDeque<Suspension>,
     #[borsh(skip)]
     pub(crate) rests_on_marks: bool,
+    /// Whether a leap of log time may be no outage, but only a time of which it is told nothing.
+    #[borsh(skip)]
+    pub(crate) lacks_marks: bool,
 }
 
 /// Where a record stands to its gauge's suspensions.
@@ -154,9 +157,9 @@ impl Suspended {
             }
             *since = if is_leap { to } else { *since };
             let is_late = is_leap && last.would_be_late_at(to);
-            if is_late {
+            self.rests_on_marks |= is_late;
+            if is_late && !self.lacks_marks {
                 self.late.insert(last.index);
-                self.rests_on_marks = true;
                 freed.extend(self.held.remove(gauge).into_iter().flatten());
             }
             !is_late

@@ -198,6 +198,26 @@ impl Watch {
         self.rule.take == Take::Silence || self.known.suspended.rests_on_marks
     }
 
+    /// Takes word that it is given only its gauges' histories, so that their silences must not pass for outages.
+    pub fn do_without_marks(&mut self) {
+        self.known.suspended.lacks_marks = true;
+    }
+
+    /// The gauges of which it has read nothing, and that it has not taken over as high. Revoked ones are left out.
+    pub fn unheard(&self) -> impl Iterator<Item = SensorId> {
+        let is_unheard = |id: &SensorId| {
+            self.gauge(*id).is_none_or(|it| it.low.newest().is_none())
+                && !self.known.high.contains_key(id)
+                && !self.rule.enrolled.revoked.contains(id)
+        };
+        self.rule.gauges.keys().copied().filter(is_unheard)
+    }
+
+    /// The index from which it has read the log.
+    pub fn start(&self) -> u64 {
+        self.known.start
+    }
+
     /// Takes the next record. Those of other gauges change nothing, and may be left out.
     pub fn take(&mut self, record: Record<'_>) -> Vec<Alert> {
         let sensor = record.sensor();
@@ -393,6 +413,7 @@ impl Watch {
             crests: self.known.high.keys().filter_map(|id| Some((*id, self.gauge(*id)?.crest()?))).collect(),
             raised: self.known.raised.clone(),
             changes: self.known.changes,
+            endings: self.endings().map(|it| (self.known.time, it.clone())).collect(),
         }
     }
 
@@ -433,6 +454,15 @@ impl Watch {
                 self.known.ending.entry(subject).and_modify(|it| it.clears.clone_from(&alerts));
                 self.known.raised.insert(subject, alerts);
                 self.known.inherited.insert(subject);
+            }
+        }
+        for (time, ending) in told.endings {
+            let (subject, high) = (ending.gauge, &self.known.high);
+            let holds = subject.map_or(high.len() >= agree, |it| high.contains_key(&it));
+            let is_in_time = [LogTime::NONE, time].contains(&self.known.time);
+            if is_in_time && !holds && self.known.raised.get(&subject) == Some(&ending.clears) {
+                self.known.time = time;
+                self.known.ending.insert(subject, ending);
             }
         }
         self.known.changes = told.changes + news.len() as u64;

@@ -79,7 +79,9 @@ async fn judge(
     let begun = versions.partition_point(|(start, _)| *start <= index);
     let mut refusal = None;
     alert.under = None;
-    for (place, &(start, ref rules)) in versions.iter().enumerate().skip(begun.saturating_sub(1)) {
+    let former = before_renaming(alert, &versions[..begun]);
+    for place in (begun.saturating_sub(1)..versions.len()).chain(former) {
+        let &(start, ref rules) = &versions[place];
         let book = book_at(roster, entries, index.max(start));
         let under = (roster, rules, book.as_ref().map_err(|why| *why));
         match recheck(vec![alert], under, &versions[..=place], sources).await {
@@ -104,6 +106,17 @@ async fn judge(
     let is_belied = !matches!(refusal?.downcast_ref()?, Mismatch::NoRule(_) | Mismatch::OtherVersion);
     let book = book_at(roster, entries, index).ok().filter(|_| is_belied && begun > 0)?;
     Some(sources.show_taken(alert, roster, &book, &versions[..begun]))
+}
+
+/// For an all-clear whose rule has another name in the last of these versions, the place of the last that had its own.
+fn before_renaming(alert: &Alert, versions: &[(u64, Rules)]) -> Option<usize> {
+    let claim = Some(&alert.received.claim).filter(|it| !it.clears.is_empty())?;
+    let own = |(place, (_, all)): (usize, &(u64, Rules))| {
+        Some((place, all.rules.iter().find(|it| it.name == claim.rule)?.condition()))
+    };
+    let (place, condition) = versions.iter().enumerate().rev().find_map(own)?;
+    let (_, last) = versions[place + 1..].last()?;
+    last.rules.iter().any(|it| it.condition() == condition).then_some(place)
 }
 
 fn origin(version: &str, is_later: bool) -> String {

@@ -1,14 +1,14 @@
-//! A bookmark's file: a checksum, the name of its format, and the bookmark and its rules' crests in Borsh.
+//! A bookmark's file: a checksum, the name of its format, and in Borsh the bookmark, its rules' crests and any all-clears that wait.
 
 use std::path::Path;
 use std::{fs, io};
 
-use borsh::BorshSerialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_disk::durable::replace;
 use tidewatch_proof::{Hash, Roster};
 use tidewatch_rules::Rule;
 
-use super::bookmark::{Bookmark, Crests};
+use super::bookmark::{Bookmark, Crests, Endings};
 use super::{FollowError, old_bookmarks};
 
 const CHECKSUM_CONTEXT: &str = "tidewatch/1/bookmark";
@@ -52,15 +52,22 @@ impl Bookmark {
         let mut body = FORMAT.to_vec();
         let crests = Vec::from_iter(self.told.values().map(|it| &it.crests));
         (self, crests).serialize(&mut body).expect("writing to memory cannot fail");
+        for waiting in self.told.iter().filter_map(|(name, it)| Some((name, it.endings.as_ref()?))) {
+            waiting.serialize(&mut body).expect("writing to memory cannot fail");
+        }
         body
     }
 }
 
 /// `None` if it is of an old format, and was made with other rules.
 fn decode(body: &[u8], roster: &Roster, rules: Option<&[Rule]>) -> io::Result<Option<Bookmark>> {
-    if let Some(body) = body.strip_prefix(FORMAT) {
-        let (mut bookmark, crests): (Bookmark, Vec<Crests>) = borsh::from_slice(body)?;
+    if let Some(mut body) = body.strip_prefix(FORMAT) {
+        let (mut bookmark, crests) = <(Bookmark, Vec<Crests>)>::deserialize(&mut body)?;
         bookmark.told.values_mut().zip(crests).for_each(|(told, crests)| told.crests = crests);
+        while !body.is_empty() {
+            let (name, endings) = <(String, Endings)>::deserialize(&mut body)?;
+            bookmark.told.get_mut(&name).ok_or(io::ErrorKind::InvalidData)?.endings = Some(endings);
+        }
         return Ok(Some(bookmark));
     }
     Ok(decode_undated(body, roster, rules)?.map(|mut bookmark| {

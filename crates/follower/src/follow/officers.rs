@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::desk::Kept;
 use super::outputs::Outputs;
+use super::recall::Recall;
 use super::watches::{Behind, Watches};
 use super::{Following, Notify, STATES_APART};
 use crate::dating::Dater;
@@ -134,23 +135,25 @@ impl Following {
     /// Puts the book's rules to work at `next`. Watches `go_on` if their conditions are the same.
     pub(super) fn begin_anew(&mut self, roster: &Roster, next: u64, go_on: bool) -> Behind {
         self.post_provisional();
+        self.bookmark.tell(self.watches.told());
         if self.takes_logged_rules {
             let rules = rules_in(&self.desk.book.borrow(), roster, &self.outputs.notify);
             let unpublished = self.unpublished();
             let waiting =
                 self.bookmark.outbox.drafts().chain(self.bookmark.unfiled.drafts()).chain(&unpublished);
-            self.outputs
-                .wordings
-                .send_replace(Arc::new(self.outputs.wordings().succeeded_by(rules, waiting)));
+            self.outputs.wordings.send_replace(Arc::new(self.outputs.wordings().succeeded_by(
+                rules,
+                waiting,
+                &self.bookmark.raised(),
+            )));
         }
         let wordings = self.outputs.wordings();
-        self.bookmark.told.extend(self.watches.told());
-        self.bookmark.orphans(wordings.rules()).into_iter().for_each(&*self.outputs.notify);
+        self.bookmark.orphans(&wordings).into_iter().for_each(&*self.outputs.notify);
         let old = std::mem::take(&mut self.watches);
         let time = old.time;
         let cache = old.into_cache(&self.bookmark, next, if go_on { wordings.rules() } else { &[] });
         let (watches, behind) = Watches::open(wordings.rules(), &self.bookmark, next, cache);
-        (self.watches, self.rebuilds) = (watches, JoinSet::new());
+        (self.watches, self.rebuilds, self.recall) = (watches, JoinSet::new(), Recall::default());
         (self.watches.time, self.served_at, self.issue_after) = (time, Some(Instant::now()), STATES_APART);
         self.watches.follow(roster, &self.desk.book.borrow());
         self.note_news();

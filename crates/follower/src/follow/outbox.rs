@@ -201,7 +201,7 @@ mod tests {
             Wordings::open(Some(tidewatch_rules::Rules::from_toml(file, &roster).unwrap()), None, &roster);
         outbox.push(draft(0, 1));
         assert!(outbox.start(&[], &Wordings::default()).is_none());
-        assert!(outbox.start(&[], &before.succeeded_by(None, outbox.drafts())).is_some());
+        assert!(outbox.start(&[], &before.succeeded_by(None, outbox.drafts(), &[])).is_some());
     }
 
     #[test]

@@ -36,6 +36,8 @@ struct Switch {
     time: LogTime,
     /// By the stand-ins' names.
     told: BTreeMap<String, Standing>,
+    /// Whether the log alone gives all documents up to it. It does not if it has cut an earlier take-over short.
+    can_be_redone: bool,
 }
 
 /// The rules that must read the log again.
@@ -107,15 +109,20 @@ impl Watches {
     }
 
     /// Notes that the stand-ins begin at a switch of the rules, with this log time.
-    pub(super) fn note_switch(&mut self, start: u64, time: LogTime) {
+    pub(super) fn note_switch(&mut self, start: u64, time: LogTime, can_be_redone: bool) {
         let stand_ins = self.all.iter().filter(|it| self.stand_ins.contains(&it.rule().name));
         let told = stand_ins.map(|it| (it.rule().name.clone(), it.standing())).collect();
-        self.switch = self.is_rebuilding().then_some(Switch { start, time, told });
+        self.switch = self.is_rebuilding().then_some(Switch { start, time, told, can_be_redone });
     }
 
     /// Whether rules will take over at a switch, wherever the head is by then.
     pub(super) fn is_switching(&self) -> bool {
         self.switch.is_some()
+    }
+
+    /// Whether a follower that went back to before that switch would repeat all that this one has sent.
+    pub(super) fn can_redo_switch(&self) -> bool {
+        self.switch.as_ref().is_some_and(|it| it.can_be_redone)
     }
 
     /// Whether this rule's documents are a stand-in's, which a take-over at the switch would replace.

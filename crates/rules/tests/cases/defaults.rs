@@ -55,8 +55,7 @@ fn the_first_part_of_a_backlog_can_raise_a_rise_that_the_rest_belies() {
 /// It may be that flood, sent again.
 #[test]
 fn a_flood_that_is_dated_within_a_forgotten_one_is_unknown() {
-    let mut log = Log::crowded(LEVEL);
-    log.minutes(&every_two_minutes(0..20_000, |minute| if (60..100).contains(&minute) { 4.0 } else { 1.0 }));
+    let mut log = long_forgotten_flood();
     assert_eq!(log.watch.answer_for(SensorId(0)), Answer::Clear);
     assert_eq!((&*log.minutes(&[(81, 3.5)]), log.watch.answer_for(SensorId(0))), (".", Answer::Unknown));
 }

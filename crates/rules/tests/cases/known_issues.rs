@@ -24,12 +24,11 @@ fn known_issue_low_readings_that_are_all_held_back_until_their_wrong_dates_are_n
     assert_ne!(log.answer(), Answer::Clear, "clear in a flood");
 }
 
-/// A clock that is set back dates a new flood within an old one, whose readings the rule has forgotten.
+/// A clock that is set back dates a new flood within an old one, which was so long that the rule has forgotten its first readings.
 #[test]
 #[should_panic(expected = "no alert")]
-fn known_issue_a_flood_that_is_dated_within_a_forgotten_one_has_its_alert() {
-    let mut log = Log::new(LEVEL);
-    log.minutes(&every_two_minutes(0..20_000, |minute| if (60..100).contains(&minute) { 4.0 } else { 1.0 }));
+fn known_issue_a_flood_that_is_dated_within_a_long_forgotten_one_has_its_alert() {
+    let mut log = long_forgotten_flood();
     assert_eq!(log.minutes(&[(81, 3.5)]), "!", "no alert");
 }
 
@@ -86,4 +85,15 @@ fn known_issue_a_rise_under_a_clock_that_falls_behind_and_is_set_right_in_one_ou
 #[should_panic(expected = "clear in a flood")]
 fn known_issue_a_clock_that_is_set_right_in_an_outage_shortens_no_window_of_a_gauge_with_no_period() {
     assert_ne!(rise_in_an_outage(Log::new(RISE), 240, false), Answer::Clear, "clear in a flood");
+}
+
+/// Two showers were hours apart, and their rows come late. A clock that jumps to and fro in one storm leaves the same log.
+#[test]
+#[should_panic(expected = "a false alert")]
+fn known_issue_late_rows_of_rain_among_live_ones_are_not_summed_together() {
+    let mut log = Log::with_period(15, SUM);
+    let dry = (0..=600).step_by(15).filter(|it| ![105, 300].contains(it)).map(|it| (it, 0.0));
+    log.live(0, &Vec::from_iter(dry));
+    let story = [log.minutes(&[(105, 20.0)]), log.live(0, &[(615, 0.0)]), log.minutes(&[(300, 20.0)])];
+    assert_eq!(story.concat(), "...", "a false alert");
 }

@@ -214,3 +214,10 @@ pub(crate) fn rise_in_an_outage(mut log: Log, lag_s: u64, is_stale: bool) -> Ans
     }
     log.answer()
 }
+
+/// A week's flood from minute 60 on, whose first levels the rule has forgotten, and a calm week behind it.
+pub(crate) fn long_forgotten_flood() -> Log {
+    let (mut log, flood) = (Log::new(LEVEL), |minute: u64| 4.0 + (minute * minute % 997) as f64 / 1_000.0);
+    log.minutes(&every_two_minutes(0..20_000, |it| if (60..10_000).contains(&it) { flood(it) } else { 1.0 }));
+    log
+}

@@ -580,3 +580,13 @@ fn days_of_steady_rain_that_are_all_sent_again_raise_no_alert() {
     assert!(!log.live(0, &rows).contains('!'));
     assert!(!log.at_minute(20_000).minutes(&rows).contains('!'));
 }
+
+/// A clock that is set back dates a new flood within an old one, since when the rule has forgotten thousands of calm levels.
+#[test]
+fn a_new_high_level_within_an_old_flood_has_its_alert_and_a_copy_has_none() {
+    for (row, story) in [((81, 3.5), "!"), ((80, 4.5), "!"), ((80, 4.0), ".")] {
+        let mut log = Log::new(LEVEL);
+        log.minutes(&every_two_minutes(0..20_000, |it| if (60..100).contains(&it) { 4.0 } else { 1.0 }));
+        assert_eq!(log.minutes(&[row]), story, "{row:?}");
+    }
+}

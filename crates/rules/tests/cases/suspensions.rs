@@ -398,6 +398,21 @@ fn a_suspension_that_may_have_waited_through_an_outage_of_hours_hides_no_flood_a
     }
 }
 
+/// Evidence has no marks for the hours in which the gauge was switched off.
+#[test]
+fn a_silence_in_a_gauges_history_does_not_pass_for_an_outage_that_a_suspension_has_waited_through() {
+    let mut night = Night::new(ONE);
+    night.suspend(0, 600);
+    (0..90).for_each(|_| _ = night.tick(&[]));
+    night.tick(&[9.0]);
+    let mut watch = Watch::new(night.watches[0].rule().clone(), 0);
+    watch.heed(&night.book);
+    watch.do_without_marks();
+    let history = night.log.iter().filter(|it| !it.entries.is_empty());
+    assert_eq!((history.flat_map(|it| it.run(&mut watch, 0)).count(), night.documents.len()), (0, 0));
+    assert!(watch.needs_marks());
+}
+
 /// Its log time is that at which it was signed, and a book has no other.
 #[test]
 #[should_panic(expected = "it has taken effect")]

@@ -269,8 +269,7 @@ fn an_all_clear_that_waits_goes_out_though_its_rule_is_renamed() {
 }
 
 #[test]
-#[should_panic(expected = "the old rule's alert has no all-clear")]
-fn known_issue_an_alert_that_stands_when_its_rule_is_renamed_gets_its_all_clear() {
+fn an_alert_that_stands_when_its_rule_is_renamed_gets_its_all_clear() {
     let site = Site::start();
     let rules =
         "sender = 'a@b'\n[[rule]]\nname = 'old-name'\ngauges = { gauge-0 = 0 }\nkind = 'level'\nabove = 3";
@@ -293,5 +292,10 @@ fn known_issue_an_alert_that_stands_when_its_rule_is_renamed_gets_its_all_clear(
         };
         eventually(|| "the new rule's document".into(), is_told);
     }
-    assert_eq!(documents("old-name"), 2, "the old rule's alert has no all-clear");
+    eventually(|| "the old rule's all-clear".into(), || (documents("old-name") == 2).then_some(()));
+    site.write("old.toml", rules);
+    let files =
+        std::fs::read_dir(site.path("alerts")).unwrap().flatten().map(|it| it.path().display().to_string());
+    let files = Vec::from_iter(files.filter(|it| it.ends_with("old-name.xml")));
+    site.run(&format!("verify --rules old.toml {}", files.join(" ")), "");
 }

@@ -137,23 +137,36 @@ fn a_flood_after_an_edit_has_an_identifier_of_its_own_though_the_new_rule_would_
     site.run(&format!("verify --rules level.toml {}", file_of(&alert)), "");
 }
 
-/// A follower reads back 50,000 entries or its rule's reach, while the page goes on until no gauge is in doubt.
+/// A follower reads back only 50,000 entries or its rule's reach. The second gauge fell silent at a calm level.
 #[test]
-#[should_panic(expected = "the drowned gauge has no alert")]
-fn known_issue_a_lowered_threshold_raises_a_gauge_that_drowned_long_before() {
+fn a_lowered_threshold_raises_a_gauge_that_drowned_long_before() {
     let (guided, ..) = Guided::with_history(|log| {
         log.grow_to(100, 1..7);
-        log.log(&[(SensorId(0), 1_000 * log.seconds, 2_500)]);
-        log.grow_to(60_000, 1..7);
+        log.log(&[(SensorId(0), 1_000 * log.seconds, 1_000), (SensorId(1), 1_000 * log.seconds, 1_000)]);
+        log.log(&[(SensorId(0), 1_000 * log.seconds + 1, 2_500)]);
+        log.grow_to(60_000, 2..7);
     });
     let site = &guided.site;
-    let mut follower = follow_a_level(site, "above = 3");
+    let follow = |above: f64| {
+        let rise =
+            rule("rise", &format!("kind = 'level'; take = 'rise'; window = '1h'; above = {}", above - 1.0));
+        let level =
+            rule("r", &format!("kind = 'level'; above = {above}")).replace("= 0 }", "= 0, gauge-1 = 1 }");
+        site.write("rules.toml", &format!("sender = 'a@b'\n{level}{rise}"));
+        site.spawn(FOLLOW)
+    };
+    let mut follower = follow(3.0);
     follower.wait_for("fresh");
     follower.stop();
-    let mut follower = follow_a_level(site, "above = 2");
-    follower.wait_for("the rules have read the log again");
+    let mut follower = follow(2.0);
+    for name in ["r", "rise"] {
+        wait_for_answer(site, &format!("{name} --state state"), ALERT, "gauge-0");
+        let line = || follower.lines().into_iter().find(|it| it.contains(&format!("-{name}: ")));
+        let alert = file_of(&eventually(|| format!("the alert of {name}"), line));
+        site.run(&format!("verify --rules rules.toml {alert}"), "");
+    }
     follower.stop();
-    assert!(follower.has_said("ALERT"), "the drowned gauge has no alert");
+    assert_eq!(follower.lines().iter().filter(|it| it.contains("ALERT")).count(), 2);
 }
 
 #[test]

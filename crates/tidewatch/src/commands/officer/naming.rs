@@ -5,8 +5,9 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use tidewatch_client::Reader;
 use tidewatch_follower::cap::{Identifier, Tipped};
+use tidewatch_follower::lead_up::lead_up;
 use tidewatch_follower::pages::Pages;
-use tidewatch_proof::{SensorId, redact};
+use tidewatch_proof::{Reading, SensorId, redact};
 use tidewatch_rules::dating::Dater;
 use tidewatch_rules::{Rule, Rules, Take, Watch};
 
@@ -14,6 +15,8 @@ use super::Minutes;
 
 /// So many entries on either side of a reading are read again. A slip in one of the last digits lands within them.
 const NEAR: u64 = 2_048;
+/// How far from its log time a live reading is dated at most.
+const TIMELY_MS: u64 = 60_000;
 
 /// The name to sign. Rules are checked if the log has any, but not for a document's file, whose follower may run its own.
 pub(super) async fn name_alert(minutes: &Minutes, reader: &Reader, given: &str) -> anyhow::Result<String> {
@@ -70,6 +73,11 @@ async fn check(
                     && rule.measured(&reading).is_some_and(is_high)
             };
             ensure!(any(&may_raise), "the reading at index {index} raises no alert under its rule");
+            let possible = Vec::from_iter(own.iter().copied().filter(|it| may_raise(it)));
+            ensure!(
+                !is_calm(reader, &possible, &reading, (index, row)).await,
+                "the reading at index {index} raises no alert under its rule"
+            );
             // An edit can raise its alert at the newest reading of a flood.
             let is_edited = own.iter().any(|it| it.condition() != own[0].condition())
                 && minutes.acts.iter().any(|it| it.index > index && it.rules().is_some());
@@ -106,4 +114,26 @@ async fn raised_before(
             .then_some(last.at.index)
     };
     rules.iter().map(earlier).min().flatten().filter(|_| dater.dated_until() > place.0)
+}
+
+/// Whether these rules all have windows, and the gauge's history shows that none finds it high at this reading. A reading
+/// that was logged far from its date may belong to a window of any age.
+async fn is_calm(reader: &Reader, rules: &[&Rule], reading: &Reading, place: (u64, u8)) -> bool {
+    let Some(reach_ms) = rules.iter().map(|it| it.reach_ms()).max() else { return false };
+    if rules.iter().any(|it| it.window_ms == 0) {
+        return false;
+    }
+    let Ok(stretches) = lead_up(reader, reading.sensor, place.0, reach_ms).await else { return false };
+    let logged_ms = stretches.last().and_then(|it| it.time.unix_ms());
+    let is_calm_under = |rule: &&Rule| {
+        let (mut watch, mut is_calm) = (Watch::new((*rule).clone(), 0), false);
+        for stretch in &stretches {
+            stretch.run_and_look(&mut watch, 0, |watch, _| {
+                is_calm |=
+                    watch.last().is_some_and(|at| at.place() == place) && watch.last_if_high().is_none();
+            });
+        }
+        is_calm
+    };
+    logged_ms.is_some_and(|ms| ms.abs_diff(reading.time_ms) <= TIMELY_MS) && rules.iter().all(is_calm_under)
 }

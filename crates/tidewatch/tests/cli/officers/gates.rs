@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tidewatch_client::{Http, SealCache};
@@ -214,6 +214,42 @@ fn the_all_clear_that_a_higher_threshold_brings_is_at_the_first_reading_after_it
     }
 }
 
+/// The all-clear waits for log time to move on, and the stop usually comes before that.
+#[test]
+fn a_follower_that_is_stopped_and_loses_its_cache_after_an_edit_gives_the_others_all_clear() {
+    let site = staffed();
+    adopt(&site, &level(0, 2));
+    let [_steady, mut stopped] = ["steady", "stopped"].map(|it| follow(&site, it, "--logged-rules"));
+    site.submit(0, "level=3");
+    documents(&site, "stopped", 1);
+    adopt(&site, &level(0, 4));
+    site.submit(0, "level=3");
+    expect(&site, &["stopped"], CLEAR, "");
+    stopped.stop();
+    site.shell("rm -f stopped.bookmark.cache");
+    let _stopped = follow(&site, "stopped", "--logged-rules");
+    site.submit(0, "level=3");
+    assert_eq!(documents(&site, "stopped", 2), documents(&site, "steady", 2));
+}
+
+#[test]
+fn an_alert_that_stands_when_officers_rename_its_rule_gets_an_all_clear_that_verifies() {
+    let site = staffed();
+    adopt(&site, &level(0, 3));
+    let mut follower = follow(&site, "gate", "--logged-rules");
+    site.submit(0, "level=4");
+    documents(&site, "gate", 1);
+    site.write("next.toml", &site.read("next.toml").replace("name = 'r'", "name = 'renamed'"));
+    decide(&site, "propose next.toml");
+    documents(&site, "gate", 2);
+    follower.stop();
+    let _follower = follow(&site, "gate", "--logged-rules");
+    let low = &site.submit(0, "level=1")["index"];
+    let files = documents(&site, "gate", 4);
+    assert!(files[2].ends_with(&format!("-{low}-r.xml")), "{files:?}");
+    site.run(&format!("verify gate/{}", files.join(" gate/")), "");
+}
+
 /// Every node of `lying.toml` can be made to withhold something.
 fn withholding_fronts(site: &mut Site, lie: Lie) -> Liars {
     site.valley.roster = Roster::from_toml(&site.read("nodes.toml")).expect("a roster");
@@ -280,7 +316,7 @@ fn followers_that_lack_an_enrolment_of_officers_wait_at_its_closing_and_then_swi
 }
 
 #[test]
-fn a_follower_that_reads_back_slowly_closes_its_gate_meanwhile_and_has_the_others_documents_or_at_a_stop_its_own()
+fn a_follower_that_reads_back_slowly_closes_its_gate_meanwhile_and_has_the_others_documents_even_through_a_stop()
  {
     let mut site = staffed();
     adopt(&site, &level(0, 3));
@@ -305,8 +341,10 @@ fn a_follower_that_reads_back_slowly_closes_its_gate_meanwhile_and_has_the_other
     };
     eventually(|| "the rules to have read back".into(), || slow.lines().into_iter().find(has_read_back));
     site.submit(0, "level=1");
-    expect(&site, &["slow", "quick"], CLEAR, "");
-    assert_eq!(documents(&site, "slow", 2), documents(&site, "quick", 2));
+    expect(&site, &["slow", "stopped", "quick"], CLEAR, "");
+    for name in ["slow", "stopped"] {
+        assert_eq!(documents(&site, name, 2), documents(&site, "quick", 2), "{name}");
+    }
 }
 
 /// Under a level, the alert of quick followers is from before the switch. Under a rise, it is the first reading's after it.
@@ -502,4 +540,64 @@ fn rules_that_can_never_alert_are_not_proposed() {
     site.write("next.toml", "sender = 'a@b'\n[[rule]]\nname = 'r'\nkind = 'level'\nabove = 30000\n");
     let said = site.fail("officer propose next.toml --reason why --key ann.key", "");
     assert!(said.contains("rule `r` can never alert") && said.contains("check its unit"), "{said}");
+}
+
+/// Whether a follower's rule gives this answer within so many seconds.
+pub(super) fn answers_within(site: &Site, name: &str, answer: &str, seconds: u64) -> bool {
+    let (path, start) = (site.path(&format!("{name}.state")), Instant::now());
+    let look = || {
+        let state = fs::read(&path).ok().and_then(|it| serde_json::from_slice::<Value>(&it).ok());
+        let has_answered = state.is_some_and(|it| it["rules"]["r"]["answer"] == answer);
+        (has_answered || start.elapsed().as_secs() >= seconds).then_some(has_answered)
+    };
+    eventually(|| "the time to pass".into(), look)
+}
+
+#[test]
+#[should_panic(expected = "its alert waits")]
+fn known_issue_a_follower_that_is_still_fetching_a_change_of_the_roster_raises_its_alerts() {
+    let mut site = staffed();
+    adopt(&site, &level(0, 3));
+    site.submit(0, "level=1");
+    let liars = withholding_fronts(&mut site, Lie::WithholdsChanges);
+    let _follower = follow(&site, "gate", "--logged-rules --roster lying.toml --trust-roster");
+    expect(&site, &["gate"], CLEAR, "");
+    liars.withholds.store(true, Ordering::Relaxed);
+    enrol(&site, &["cat"]);
+    site.submit(0, "level=4");
+    assert!(answers_within(&site, "gate", "alert", 10), "its alert waits");
+}
+
+#[test]
+#[should_panic(expected = "its gate closes")]
+fn known_issue_a_rule_that_is_not_edited_stays_clear_through_a_second_edit_during_a_read_back() {
+    let mut site = staffed();
+    let beside = |above| format!("{}; [[rule]]; name = 'edited'; {}", level(0, 3), level(1, above));
+    adopt(&site, &beside(3));
+    site.submit(0, "level=1");
+    let liars = withholding_fronts(&mut site, Lie::WithholdsPages);
+    let _follower = follow(&site, "slow", "--logged-rules --whole-log --roster lying.toml --trust-roster");
+    expect(&site, &["slow"], CLEAR, "");
+    liars.withholds.store(true, Ordering::Relaxed);
+    adopt(&site, &beside(4));
+    adopt(&site, &beside(5));
+    assert!(!answers_within(&site, "slow", "unknown", 10), "its gate closes");
+}
+
+#[test]
+#[should_panic(expected = "the old alert stands")]
+fn known_issue_an_alert_that_stands_when_its_rule_is_renamed_and_edited_gets_its_all_clear() {
+    let site = staffed();
+    adopt(&site, &level(0, 3));
+    let mut follower = follow(&site, "gate", "--logged-rules");
+    site.submit(0, "level=4");
+    documents(&site, "gate", 1);
+    let edited =
+        site.read("next.toml").replace("name = 'r'", "name = 'new'").replace("above = 3", "above = 2");
+    site.write("next.toml", &edited);
+    decide(&site, "propose next.toml");
+    site.submit(0, "level=1");
+    documents(&site, "gate", 3);
+    follower.stop();
+    assert_eq!(documents(&site, "gate", 3).len(), 4, "the old alert stands");
 }

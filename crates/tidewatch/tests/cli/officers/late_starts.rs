@@ -84,3 +84,17 @@ fn a_flood_does_not_wait_for_ever_for_statements_and_a_suspension_among_them_the
     fs::remove_file(site.path("withheld")).unwrap();
     expect(&site, &["file"], UNKNOWN, "gauge-0 is suspended");
 }
+
+#[test]
+#[should_panic(expected = "a false alert")]
+fn known_issue_a_follower_that_cannot_read_the_statements_raises_no_alert_for_a_suspended_gauge() {
+    let site = staffed();
+    adopt(&site, "gauges = { gauge-0 = 0, gauge-1 = 1 }; kind = 'level'; above = 3");
+    say(&site, "ann", "suspend gauge-0 --for 1h --reason lifted");
+    let from = site.submit(0, "level=9")["index"].clone();
+    site.submit(1, "level=4");
+    let _proxy = withhold_statements(&site);
+    let _follower = follow(&site, "file", &format!("--rules next.toml --from {from}"));
+    expect(&site, &["file"], ALERT, "gauge-1");
+    assert!(!site.read("file.state").contains("\"gauge-0\""), "a false alert");
+}

@@ -5,7 +5,7 @@ use tidewatch_proof::{
     Book, Change, Dated, LogTime, SensorId, SensorRecord, SensorSecret, Sheet, Statement, secret_file,
 };
 
-use super::gates::{expect, expect_on_the_page, follow};
+use super::gates::{answers_within, expect, expect_on_the_page, follow};
 use crate::gates::{ALERT, UNKNOWN};
 use crate::harness::{Site, eventually};
 use crate::retention::{Guided, status_of};
@@ -156,4 +156,16 @@ fn known_issue_officers_can_sign_though_a_statement_is_in_no_archive_and_on_no_n
     (0..2).for_each(|archive| guided.restart(archive, str::to_owned));
     restart_after(&mut guided.site, "rm -f node-*/data/statements-*");
     guided.site.run("officer note hello --timeout 20s", "");
+}
+
+#[test]
+#[should_panic(expected = "its alert waits")]
+fn known_issue_a_follower_whose_place_is_in_dropped_history_raises_alerts_while_the_archives_are_away() {
+    let mut guided = dropped();
+    (0..2).for_each(|archive| guided.stop_archive(archive));
+    let site = &guided.site;
+    site.write("rules.toml", RULES);
+    let _follower = follow(site, "old", "--rules rules.toml");
+    site.submit(0, "level=4");
+    assert!(answers_within(site, "old", "alert", 15), "its alert waits");
 }

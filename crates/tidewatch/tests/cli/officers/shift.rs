@@ -133,14 +133,17 @@ fn the_identifier_of_a_later_high_reading_is_not_taken_for_an_alerts() {
 }
 
 #[test]
-#[should_panic(expected = "it was taken for an alert")]
-fn known_issue_the_identifier_of_a_calm_reading_is_not_taken_for_an_alert_of_a_rise() {
+fn the_identifier_of_a_calm_reading_is_not_taken_for_an_alert_of_a_rise() {
     let site = staffed();
     adopt(&site, &format!("{}; take = 'rise'; window = '15m'", level(0, 3)));
     let calm = &site.submit(0, "level=1")["index"];
     let valley = hex::encode(&site.valley.roster.params().network[..4]);
     let output = site.output(&format!("officer ack tidewatch-{valley}-{calm}-r --key ann.key"), "");
     assert!(!output.status.success(), "it was taken for an alert");
+    let [under, over] = ["level=3.9", "level=4.1"].map(|level| site.submit(0, level)["index"].take());
+    let complaint = site.fail(&format!("officer ack tidewatch-{valley}-{under}-r --key ann.key"), "");
+    assert!(complaint.contains("raises no alert"), "{complaint}");
+    say(&site, "ann", &format!("ack tidewatch-{valley}-{over}-r"));
 }
 
 /// That page runs only the new rule, and so cannot tell whether this alert stood when the rule's name was acknowledged.
