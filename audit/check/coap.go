@@ -94,6 +94,9 @@ func (j *judge) checkCoapTimes(e *event, request coap.Message) {
 	}
 	if limitMs == 0 && j.mayBeForged(e, e.Sent...) { // The node gives its peers two round trips to confirm the roster.
 		limitMs = 2 * 2 * j.delayMs(e.From)
+		if took := e.At - e.From; took > slackMs && took <= slackMs+limitMs {
+			j.remark("KNOWN MISS: a forgery was not answered at once")
+		}
 	}
 	j.expectInTime(CoapInTime, e, e.At, limitMs, "answered")
 	if request.Type == coap.Confirmable && (path == "w" || path == "l") {

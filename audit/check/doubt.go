@@ -61,10 +61,17 @@ func (j *judge) lastLimitMs(e *event) float64 {
 func (j *judge) mayDoubtRoster(e *event) bool {
 	rosters := 0
 	j.inSomeRoster(e, func(*proof.Edition) bool { rosters++; return false })
-	// Nothing is promised of time while routes are sought, or behind a backhaul that the load overfills.
-	s := span{e.From, e.At}
-	isJammed := j.anyPeriod(s, period.isUntimely) && slices.ContainsFunc(j.weathersIn(s), func(w *record.Weather) bool { return w.Reach+w.BackhaulKbit > 0 })
-	return rosters > 1 || isJammed || j.mayBeOld(e) && !j.isCalm(e)
+	return rosters > 1 || j.mayBeOld(e) && !j.isCalm(e)
+}
+
+// isJammed says whether a node needed a route that was being sought, or a backhaul that the load overfilled, to hear a quorum.
+func (j *judge) isJammed(e *event) bool {
+	s, own := span{e.From, e.At}, e.Process%j.Size
+	return j.anyPeriod(s, period.isUntimely) && slices.ContainsFunc(j.weathersIn(s), func(w *record.Weather) bool {
+		return j.Quorum() > len(kit.Filter(j.Nodes(), func(peer int) bool {
+			return (w.Reach == 0 || max(peer-own, own-peer) <= w.Reach) && (w.BackhaulKbit == 0 || j.SiteOf(peer) == j.SiteOf(own))
+		}))
+	})
 }
 
 // mayDoubt says whether a forgery may be refused only for now. A node that has asked its peers for limitMs truly does not know,
@@ -74,7 +81,7 @@ func (j *judge) mayDoubt(inTime Check, e *event, limitMs float64) bool {
 		return true
 	}
 	hasAsked := e.At-e.From >= limitMs-5
-	if hasAsked {
+	if hasAsked && !j.isJammed(e) {
 		j.expect(inTime, false, e, "no quorum showed its roster to be in force, at %s", j.usage(e.From, e.At))
 	}
 	return hasAsked

@@ -19,7 +19,10 @@ type duty struct {
 }
 
 // bound is what a rule may say at some index. Without rules it may say neither.
-type bound struct{ mayClear, mayAlert, hasSuspended bool }
+type bound struct{ mayClear, mayAlert, mustAlert, hasSuspended bool }
+
+// endsWithinMs is how much later than its length a suspension may end, counted from when it was seen to be saved.
+const endsWithinMs = 15_000
 
 // settledReadings is how many low ones in a row must have ended an alert, in a rule with no window and no hold.
 const settledReadings = 4
@@ -54,6 +57,8 @@ func (d *duty) readBounds() {
 	var version int
 	recent := map[int][]int32{} // each gauge's values since it was last in doubt, or the rules changed
 	newest := map[int]int32{}
+	counting := map[int]int32{}         // each gauge's newest value, if no edit or suspension can have set it aside
+	hiddenTo := map[int]float64{}       // the latest date that any suspension of it can cover
 	pastEnd := map[*statement][]int32{} // the values that are dated after each suspension, and logged within it
 	type watch struct {
 		rule       string
@@ -66,9 +71,17 @@ func (d *duty) readBounds() {
 		if now.version != version {
 			version, file.Rule, recent = now.version, nil, map[int][]int32{}
 			toml.Decode(now.rules, &file)
+			clear(counting)
+		}
+		for gauge, s := range now.suspensions {
+			if s != nil && s.index == int64(index) {
+				hiddenTo[gauge] = max(hiddenTo[gauge], d.seenAt(s.index)+float64(1000**s.Seconds+endsWithinMs))
+				delete(counting, gauge)
+			}
 		}
 		if entry.IsReading() && !entry.IsImport() {
 			newest[entry.Sensor()], recent[entry.Sensor()] = entry.Value(), append(recent[entry.Sensor()], entry.Value())
+			counting[entry.Sensor()] = kit.If(float64(entry.TimeMs()) > hiddenTo[entry.Sensor()], entry.Value(), 0)
 			// One that was made in a suspension is ignored, whenever it is logged.
 			if last := now.suspensions[entry.Sensor()]; last != nil && now.isSuspended(entry.Sensor(), entry.TimeMs()) {
 				recent[entry.Sensor()] = nil
@@ -82,6 +95,8 @@ func (d *duty) readBounds() {
 			isHigh := func(value int32) bool { return float64(value) > 1000*r.Above }
 			for _, gauge := range r.Gauges {
 				own := recent[gauge]
+				// While log time is in a suspension, the reading may wait for the next mark.
+				b.mustAlert = b.mustAlert || r.Agree <= 1 && isHigh(counting[gauge]) && !now.isSuspended(gauge, logMs)
 				if now.isSuspended(gauge, logMs) {
 					notLow, b.hasSuspended, recent[gauge] = notLow+1, true, nil
 					it := watch{r.Name, now.suspensions[gauge]}
@@ -114,6 +129,8 @@ func (d *duty) checkStates() {
 				b := d.bounds[s.Index][name]
 				d.expect(TrueStates, rule.Answer != "clear" || b.mayClear, e, "%s is clear at index %d; a gauge is suspended: %v", name, s.Index, b.hasSuspended)
 				d.expect(TrueStates, rule.Answer != "alert" || b.mayAlert, e, "%s has an alert at index %d; a gauge is suspended: %v", name, s.Index, b.hasSuspended)
+				// A stale follower may be catching up, and then knows nothing.
+				d.expect(TrueStates, rule.Answer == "alert" || !b.mustAlert || s.Stale != nil, e, "%s is %s at index %d, where its gauge's newest reading is high: %s", name, rule.Answer, s.Index, rule.Why)
 				saved := d.savedBy(s.Issued.TimeMs - s.AgeMs - 2)
 				d.expect(TrueStates, rule.Answer != "clear" || s.Stale == nil && s.Index >= saved, e, "clear at index %d, where %d had been seen", s.Index, saved)
 				d.remark("states: %s; a gauge is suspended: %v", rule.Answer, b.hasSuspended)

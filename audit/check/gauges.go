@@ -1,6 +1,8 @@
 package check
 
 import (
+	"regexp"
+	"strconv"
 	"strings"
 
 	"tidewatch/audit/kit"
@@ -77,19 +79,31 @@ func (j *judge) checkMistreated(gauge record.Kind) {
 	j.expect(ToolKeeps, logged >= wanted && wanted > 0, nil, "the %s gauge took %d values, and the log has %d", gauge, wanted, logged)
 }
 
-// hasGapFor says whether a gap stands where this value is missing: just after the next lower one, or just before the next higher.
-// Those are one place, unless an old spool has had the start of its backlog signed again behind the rest.
+// hasGapFor says whether a gap stands where this value is missing: just before the next higher one, or else at the end.
+// An old spool can have the start of its backlog signed again behind the rest, so the next lower one may stand anywhere.
 func (j *judge) hasGapFor(gauge record.Kind, value int64) bool {
-	rows, lower, higher := j.rows[j.Sensor(string(gauge))], -1, -1
+	rows := j.rows[j.Sensor(string(gauge))]
+	next := len(rows)
 	for at, r := range rows {
-		if own := r.Value(); r.IsReading() && int64(own) < value && (lower < 0 || own >= rows[lower].Value()) {
-			lower = at
-		} else if r.IsReading() && int64(own) > value && (higher < 0 || own < rows[higher].Value()) {
-			higher = at
+		if r.IsReading() && int64(r.Value()) > value && (next == len(rows) || r.Value() < rows[next].Value()) {
+			next = at
 		}
 	}
-	return lower >= 0 && lower+1 < len(rows) && rows[lower+1].IsGap() || higher > 0 && rows[higher-1].IsGap()
+	return next > 0 && rows[next-1].IsGap()
 }
+
+// skipped are the values in a subscriber's file of skipped rows.
+func (j *judge) skipped(name string) map[int64]bool {
+	values := map[int64]bool{}
+	for _, e := range kit.Filter(j.all(record.SetAside), func(e *event) bool { return e.Text == name }) {
+		for _, match := range skippedLevel.FindAllSubmatch(e.Bytes, -1) {
+			values[kit.Must(strconv.ParseInt(string(match[1])+string(match[2]), 10, 64))] = true
+		}
+	}
+	return values
+}
+
+var skippedLevel = regexp.MustCompile(`(?m)\b(\d+)\.(\d{6})$`)
 
 // intakeMs is how long `tidewatch gauge` may take to sync what it has taken from a pipe.
 const intakeMs = 1000
@@ -115,7 +129,7 @@ func (j *judge) spilt(gauge record.Kind, counts map[int64]int) map[int64]bool {
 }
 
 // checkSubscribers wants each message that was published to be in the log once. One without a time may have
-// a gap in its place, unless it is among the last, which were live. The earlier program may have doubled its own.
+// a gap in its place and be kept in `skipped`, unless it is among the last, which were live. The earlier program may have doubled its own.
 func (j *judge) checkSubscribers() {
 	for _, end := range j.all(record.Published) {
 		for _, name := range record.Subscribers {
@@ -124,9 +138,10 @@ func (j *judge) checkSubscribers() {
 				theirs = kit.If(e.At < upgraded, e.Value, theirs)
 			}
 			var lost, doubled, setAside int
+			skipped := j.skipped(name)
 			for value := int64(1); value <= end.Value; value++ {
 				mayBeLate := name == "undated" && value <= end.Value-record.LiveMessages
-				isSetAside := counts[value] == 0 && mayBeLate && j.hasGapFor(record.Kind(name), value)
+				isSetAside := counts[value] == 0 && mayBeLate && (skipped[value] || value <= theirs) && j.hasGapFor(record.Kind(name), value)
 				setAside += kit.If(isSetAside, 1, 0)
 				lost += kit.If(counts[value] == 0 && !isSetAside, 1, 0)
 				doubled += kit.If(value > theirs, max(0, counts[value]-1), 0)

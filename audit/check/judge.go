@@ -58,6 +58,7 @@ func Judge(events []record.Event, roster *proof.Roster, setup *record.Setup) *Re
 		j.checkSlowLasts, j.checkEchoes, j.checkSecondAnswers, j.checkHealth, j.checkGettingLevel, j.checkPeriods,
 		j.checkOldReceipts, j.checkGauge, j.checkFollower, j.checkStaleness, j.checkGates, j.checkLoggers,
 		j.checkSubscribers, j.checkTools, j.checkMistakes, j.checkOffice, j.checkUnsavedDocuments, j.checkRetention, j.checkDuty,
+		j.checkFleet,
 	} {
 		check()
 	}

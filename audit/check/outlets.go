@@ -37,21 +37,30 @@ func (d *duty) checkRegisters() {
 // checkPosts wants every document of the restless follower to have been posted, and first in the order in which the whole one had them.
 // That is not the order of their indices, since new rules can alert at an earlier reading. Receivers drop repeats, so no identifier may serve twice.
 func (d *duty) checkPosts() {
-	announced, posted, places := map[string][]int64{}, map[string][]int64{}, map[string]int{}
+	type name struct{ index, turn int64 }
+	announced, posted, places := map[string][]name{}, map[string][]name{}, map[string]int{}
 	for _, e := range d.all(record.Announced) {
-		d.expect(PostsAll, !slices.Contains(announced[e.Text], e.Value), e, "a second document has the identifier of index %d", e.Value)
-		announced[e.Text] = append(announced[e.Text], e.Value)
+		it := name{e.Value, e.Count}
+		d.expect(PostsAll, !slices.Contains(announced[e.Text], it), e, "a second document has the identifier of %v", it)
+		announced[e.Text] = append(announced[e.Text], it)
 	}
 	for _, e := range d.all(record.Posted) {
-		if place := slices.Index(announced[e.Text], e.Value); place >= 0 && !slices.Contains(posted[e.Text], e.Value) {
-			d.expect(PostsAll, place >= places[e.Text], e, "index %d came after %d", e.Value, announced[e.Text][places[e.Text]])
+		it := name{e.Value, e.Count}
+		if slices.Contains(posted[e.Text], it) {
+			continue
+		}
+		if place := slices.Index(announced[e.Text], it); place >= 0 {
+			d.remark("posts in order; of a reading that had had a document: %v", it.turn > 0)
+			d.expect(PostsAll, place >= places[e.Text], e, "%v came after %v", it, announced[e.Text][places[e.Text]])
 			places[e.Text] = place
 		}
-		posted[e.Text] = append(posted[e.Text], e.Value)
+		posted[e.Text] = append(posted[e.Text], it)
 	}
 	documents := kit.Filter(d.documentsOf(record.Restless), func(e *event) bool { return e.Value < d.savedEnd() })
 	for _, e := range documents {
-		d.expect(PostsAll, slices.Contains(posted[e.Text], e.Value), e, "the document for index %d was never posted", e.Value)
+		written := len(kit.Filter(documents, func(other *event) bool { return other.Text == e.Text && other.Value == e.Value }))
+		taken := len(kit.Filter(posted[e.Text], func(it name) bool { return it.index == e.Value }))
+		d.expect(PostsAll, taken >= written, e, "%d of the %d documents for index %d were posted", taken, written, e.Value)
 	}
 	d.expect(PostsAll, documents != nil, nil, "there were no documents")
 }

@@ -59,6 +59,7 @@ const (
 	TrueSeries   Check = "true-series"
 	PostsAll     Check = "posts-all"
 	FeedsOnce    Check = "feeds-once"
+	FleetKeeps   Check = "fleet-keeps"
 )
 
 var timeless = []Check{
@@ -66,6 +67,7 @@ var timeless = []Check{
 	CatchesUp, Fenced, NotStale, TrulyFresh, NoFalseLoss, NoFalseBan, SealSynced, EchoSynced, StaysUp, Bounded, WellFormed,
 	Idempotent, TrueRefusals, TellsOnce, SaysLag, TrueReads, TrueLists, CoapStale, CoapTrimmed, GaugeKeeps, FollowsAll, GateSafe,
 	WholeBacklog, LightFollows, TrueHistory, TrueArchive, KeepsHistory, MarksUnsaved, SameRules, TrueStates, TrueMinutes, TrueSeries, PostsAll, FeedsOnce,
+	FleetKeeps,
 }
 
 // An untimed run leaves these out.

@@ -47,7 +47,7 @@ func (j *judge) checkTools() {
 func (j *judge) isEasy(s span) bool {
 	wider := span{s.from - 10000, s.to}
 	killed := kit.Filter(kit.If(j.Changes, j.Processes(), j.Nodes()), func(node int) bool { // A blackout's stage begins only once all are dead.
-		return slices.ContainsFunc(j.history[node], func(h *event) bool { return h.Kind == record.Kill && span{s.to - slackMs, s.to}.holds(h.At) })
+		return j.isMember(node, s.to) && slices.ContainsFunc(j.history[node], func(h *event) bool { return h.Kind == record.Kill && span{s.to - slackMs, s.to}.holds(h.At) })
 	})
 	return s.from > j.periods[0].from && len(killed) < j.Quorum() && !j.anyPeriod(wider, period.isUntimely) &&
 		!slices.ContainsFunc(j.weathersIn(wider), (*record.Weather).Parts)

@@ -36,6 +36,10 @@ type Clients struct {
 	loner   *gauge
 	watcher *http.Client
 
+	AreOfficersAway atomic.Bool // nobody makes a statement but the plan
+	IsSurging       atomic.Bool // the watched gauges are above every threshold
+	AreDrowned      atomic.Bool // they say nothing
+
 	revocations chan func() // for the meddler to run
 	overheard   sync.Map    // the digests of the proposals that were approved with the project's command
 

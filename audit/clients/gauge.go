@@ -64,15 +64,20 @@ func (c *Clients) startGauges() {
 		add(c.Sensor(logger.Name), logger.Kind, script(c.Dice(30000+i), logger))
 	}
 	for i, name := range kit.If(c.Duty, record.Watched, nil) {
-		add(c.Sensor(name), proof.Level, withImports(c.Dice(31000+i)))
+		add(c.Sensor(name), proof.Level, c.withImports(c.Dice(31000+i)))
 	}
 }
 
 // withImports is a river that floods. Some readings are followed by an import of the opposite level, which is dated as late as can be.
-func withImports(dice *rand.Rand) func() []sample {
+func (c *Clients) withImports(dice *rand.Rand) func() []sample {
 	measure := river(dice, true)
 	return func() []sample {
 		samples := measure()
+		if c.AreDrowned.Load() {
+			return nil
+		} else if c.IsSurging.Load() {
+			samples[0].value += 6000
+		}
 		if live := samples[0]; dice.IntN(4) == 0 {
 			samples = append(samples, sample{live.timeMs + 1, kit.If[int32](live.value > record.FloodLevel, 100, 9000), true})
 		}

@@ -33,6 +33,9 @@ func (c *Clients) meddle() {
 			m.proposeAround(revoke)
 		default:
 		}
+		if c.AreOfficersAway.Load() {
+			continue
+		}
 		officer := c.Sensor(kit.Pick(m.dice, record.Stolen...))
 		m.say(officer, m.draw(), m.dice.IntN(10))
 		m.impersonate(officer)

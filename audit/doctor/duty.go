@@ -60,13 +60,16 @@ func switchesLate(events []event) []event {
 
 func reversesPosts(events []event) []event {
 	posts := kit.Filter(events, func(e event) bool { return e.Kind == record.Posted })
-	return every(is(record.Posted), func(e *event) { e.Text, e.Value, posts = posts[0].Text, posts[0].Value, posts[1:] })(events)
+	return every(is(record.Posted), func(e *event) {
+		e.Text, e.Value, e.Count, posts = posts[0].Text, posts[0].Value, posts[0].Count, posts[1:]
+	})(events)
 }
 
 var onDuty = []lie{
 	{check.SameRules, "a follower switches late", switchesLate},
 	{check.TrueStates, "a suspension gives clear", every(stateOf(record.Whole), suspendedAreClear)},
 	{check.TrueStates, "a flood is clear", every(stateOf(record.Restless), answers("alert", "clear"))},
+	{check.TrueStates, "a flood is only unknown", every(stateOf(record.Whole), answers("alert", "unknown"))},
 	{check.TrueStates, "low water has an alert", every(stateOf(record.Sparse), answers("clear", "alert"))},
 	{check.TrueStates, "a state is older than it says", every(stateOf(record.Whole), func(e *event) { e.State.Issued.TimeMs += 3000 })},
 	{check.SameAlerts, "a latecomer lacks an alert", first(document(record.Alert, record.Latecomer), vanishes)},

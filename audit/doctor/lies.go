@@ -24,6 +24,7 @@ var lies = map[string][]lie{
 	"clocks":    aboutClocks,
 	"rumours":   aboutRumours,
 	"duty":      onDuty,
+	"fleet":     inTheFleet,
 	"mistakes":  aboutMistakes,
 }
 

@@ -1,6 +1,10 @@
 package plans
 
-import "tidewatch/audit/kit"
+import (
+	"slices"
+
+	"tidewatch/audit/kit"
+)
 
 // flood has a flood come and go behind a backlog, while there is no quorum. A second backlog meets loss, twins and a blackout.
 func (r *Run) flood() {
@@ -36,12 +40,19 @@ func (r *Run) rumours() {
 
 // restore loses every disk under load. The archive is level by then, so every receipt must still hold.
 func (r *Run) restore() {
+	r.restoreAfter(nothing)
+	r.stage("all ask for old receipts", timely, 10000, r.load.AskAgain)
+	r.blackout("blackout", fair, 1)
+}
+
+func (r *Run) restoreAfter(lastLook func()) {
 	r.stage("20% loss", timely, 15000, func() { r.SetWeather(lossy) })
 	r.stage("all go deaf", free, 3000, func() { r.SetWeather(weather{Deaf: r.all}) })
 	r.awaitFor(90_000, 0, "a level archive", 500, func() bool { return r.programs.ArchiveSize() >= r.load.Shown() })
 	r.stage("every disk lost, and restored", free, 0, func() {
 		r.programs.Archiving.Lock()
 		r.Kill(r.all...)
+		lastLook()
 		r.SetWeather(fair)
 		r.Spoil(empty, r.all...)
 		r.Restore(r.some(r.Quorum(), r.all))
@@ -50,6 +61,14 @@ func (r *Run) restore() {
 		r.mended()
 	})
 	r.stage("the backlogs drain", free, 10000, nothing)
+}
+
+// found restores the valley without its disks, which then turn up, f at a time. Their journals have rounds that were never sealed.
+func (r *Run) found() {
+	r.restoreAfter(func() { r.SetAside(r.all...) })
+	for nodes := range slices.Chunk(r.some(r.Size, r.all), r.f) {
+		r.stage("f disks from before the restore turn up", free, 4000, func() { r.SwapDisks(nodes, old); r.mended() })
+	}
 	r.stage("all ask for old receipts", timely, 10000, r.load.AskAgain)
 	r.blackout("blackout", fair, 1)
 }

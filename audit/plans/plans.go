@@ -51,6 +51,9 @@ var All = map[string]Plan{
 	"retention":   {steps: (*Run).retention, Setup: retaining},
 	"years":       {steps: (*Run).years, Setup: retaining, HasTwins: true},
 	"duty":        {steps: (*Run).duty, Setup: record.Setup{Load: record.Busy, Duty: true, Changes: true}},
+	"vigil":       {steps: (*Run).vigil, Setup: record.Setup{Load: record.Busy, Duty: true, Changes: true}},
+	"fleet":       {steps: (*Run).fleet, Setup: record.Setup{Load: record.Busy, Fleet: true}},
+	"found":       {steps: (*Run).found, Setup: record.Setup{Load: record.Busy, Office: true, Changes: true}},
 	"mistakes":    {steps: (*Run).mistakes, Setup: resting},
 }
 

@@ -16,7 +16,7 @@ import (
 	"tidewatch/audit/record"
 )
 
-const stateBroker, inputsBroker = "1883", "1884"
+const stateBroker, inputsBroker, fleetBroker = "1883", "1884", "1885"
 
 var overMQTT = []string{"--mqtt", "127.0.0.1:" + stateBroker, "--secret", "valley/secret"}
 
@@ -171,6 +171,8 @@ func (s *subscriber) finish(count int64) {
 		return isDone
 	})
 	s.gauge.stop(syscall.SIGTERM)
+	rows, _ := os.ReadFile(s.File(s.name + "/skipped"))
+	s.Record.Add(record.Event{Kind: record.SetAside, Text: s.name, Bytes: rows})
 }
 
 // runSubscribers publishes the values 1, 2, 3 and so on, each once, to each of them.

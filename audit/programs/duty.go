@@ -68,27 +68,32 @@ func (p *Programs) recordStates(kind record.Kind) {
 	}
 }
 
-// keepDesk has the officers take turns. Each statement has a reason of its own, by which the judge finds it.
-func (p *Programs) keepDesk() {
-	dice, count := p.Dice(9092), 0
-	say := func(officer int, arguments ...string) *record.Said {
-		reason := ""
-		if count++; arguments[0] != "approve" {
-			reason = fmt.Sprint("case ", count)
-			arguments = append(arguments, "--reason", reason)
-		}
-		arguments = append(arguments, "--json", "--timeout", "4s", "--key", p.File(record.OnDuty[officer]+".key"))
-		event, printed := p.call(record.Stated, append([]string{"officer"}, arguments...)...)
-		event.Text, event.Failure, event.Answer, event.Minutes = reason, event.Answer.Error, nil, statementsIn(printed)
-		if p.Record.Add(event); event.Code != 0 || event.Minutes.Statements == nil {
-			return nil
-		}
-		return &event.Minutes.Statements[0]
+// Say has an officer on duty make a statement. Each has a reason of its own, by which the judge finds it.
+func (p *Programs) Say(officer int, arguments ...string) *record.Said {
+	reason := ""
+	if count := p.cases.Add(1); arguments[0] != "approve" {
+		reason = fmt.Sprint("case ", count)
+		arguments = append(arguments, "--reason", reason)
 	}
+	arguments = append(arguments, "--json", "--timeout", "4s", "--key", p.File(record.OnDuty[officer]+".key"))
+	event, printed := p.call(record.Stated, append([]string{"officer"}, arguments...)...)
+	event.Text, event.Failure, event.Answer, event.Minutes = reason, event.Answer.Error, nil, statementsIn(printed)
+	if p.Record.Add(event); event.Code != 0 || event.Minutes.Statements == nil {
+		return nil
+	}
+	return &event.Minutes.Statements[0]
+}
+
+// keepDesk has the officers take turns.
+func (p *Programs) keepDesk() {
+	dice, say := p.Dice(9092), p.Say
 	for ; p.IsLoading(); kit.Sleep(dice.IntN(3000)) {
+		if p.AreOfficersAway.Load() {
+			continue
+		}
 		officer, gauge := dice.IntN(2), fmt.Sprint(p.Sensor(kit.Pick(dice, record.Watched...)))
 		var proposal *record.Said
-		switch kit.If(count == 0, 0, dice.IntN(7)) {
+		switch kit.If(p.cases.Load() == 0, 0, dice.IntN(7)) {
 		case 0, 1:
 			kit.Check(os.WriteFile(p.File("next.toml"), []byte(p.DrawRules(dice)), 0o644))
 			proposal = say(officer, "propose", p.File("next.toml"))

@@ -153,11 +153,20 @@ func (p *Programs) askGate(id int, kind record.Kind, rules []string, source ...s
 
 var (
 	identifier   = regexp.MustCompile(`<identifier>tidewatch-\w+-(\d+)(?:\.\d+)?-(\w+)(?:\.again\d+)?</identifier>`)
-	announcement = regexp.MustCompile(`^(?:ALERT|ENDED) tidewatch-\w+-(\d+)-(\w+(?:\.again\d+)?):`)
+	announcement = regexp.MustCompile(`^(?:ALERT|ENDED) tidewatch-\w+-(\d+)-(\w+)(?:\.again\d+)?:`)
+	again        = regexp.MustCompile(`^\S*\s?tidewatch-\S+\.again(\d+)`)
 	marked       = regexp.MustCompile(`<headline>[^<]*\(not saved\)`)
 	// Two followers may prove the same readings under different seals.
 	resource = regexp.MustCompile(`(?s)<resource>.*</resource>|<valueName>receipt</valueName>.*?</value>`)
 )
+
+// turnOf says how many earlier documents had this identifier's reading.
+func turnOf(identifier []byte) (turn int64) {
+	if match := again.FindSubmatch(identifier); match != nil {
+		fmt.Sscan(string(match[1]), &turn)
+	}
+	return turn
+}
 
 func (p *Programs) documents(folder string) []string {
 	return kit.Must(filepath.Glob(p.File(folder) + "/[^.]*.xml"))

@@ -60,14 +60,14 @@ func (p *Programs) askRegisters() {
 func (p *Programs) receivePosts() {
 	kit.Check(http.ListenAndServe(hookAddress, http.HandlerFunc(func(answer http.ResponseWriter, request *http.Request) {
 		var post struct {
-			Rule  string
-			Index int64
+			Rule, Identifier string
+			Index            int64
 		}
 		if json.NewDecoder(request.Body).Decode(&post) != nil || p.IsLoading() && rand.IntN(3) == 0 {
 			answer.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
-		p.Record.Add(record.Event{Kind: record.Posted, Text: post.Rule, Value: post.Index})
+		p.Record.Add(record.Event{Kind: record.Posted, Text: post.Rule, Value: post.Index, Count: turnOf([]byte(post.Identifier))})
 	})))
 }
 

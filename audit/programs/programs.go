@@ -34,6 +34,7 @@ type Programs struct {
 	followed         atomic.Int64 // the index after the last that the follower printed
 	punctual         sync.Map     // the paths of the documents that were not late
 	cuttingPower     sync.Mutex
+	cases            atomic.Int64 // how many statements the officers on duty have begun
 }
 
 // Start runs those that the setup calls for.
@@ -50,6 +51,9 @@ func (p *Programs) Start() {
 	}
 	if p.Duty {
 		p.startDuty()
+	}
+	if p.Fleet {
+		p.writers.Go(p.runFleet)
 	}
 	p.writers.Go(p.runGauge)
 	p.readers.Go(p.runFollower)
@@ -128,7 +132,7 @@ func (p *Programs) launch(kind record.Kind, command *exec.Cmd) *job {
 			if messages.Write(line); kind == record.Follower {
 				p.Record.Add(record.Event{Kind: record.Notice, Text: string(line)})
 			} else if match := announcement.FindSubmatch(line); match != nil && kind == record.Whole {
-				p.Record.Add(record.Event{Kind: record.Announced, Text: string(match[2]), Value: kit.Must(strconv.ParseInt(string(match[1]), 10, 64))})
+				p.Record.Add(record.Event{Kind: record.Announced, Text: string(match[2]), Count: turnOf(match[0]), Value: kit.Must(strconv.ParseInt(string(match[1]), 10, 64))})
 			}
 		}
 	})

@@ -89,6 +89,7 @@ const (
 	Spooled      Kind = "spooled"       // a killed gauge held Value under the number Count
 	Publishing   Kind = "publishing"    // the values up to Value are about to go to the broker
 	Published    Kind = "published"     // Value was the last
+	SetAside     Kind = "set aside"     // Bytes are the file of skipped rows of the gauge Text
 	Gauge        Kind = "gauge"         // a receipt that the gauge printed
 	Forgetful    Kind = "forgetful"     // the same, of the gauge that loses its spool
 	Firmware     Kind = "firmware"      // a line of the C example
@@ -134,14 +135,21 @@ const (
 	Restless   Kind = "restless"   // one that keeps being killed, and has a webhook
 	Latecomer  Kind = "latecomer"  // one that starts at index 0 once the load has stopped
 	Registers  Kind = "registers"  // Bytes are what a PLC read from the whole follower
-	Announced  Kind = "announced"  // the whole follower told of its document for the rule Text at the index Value
-	Posted     Kind = "posted"     // the webhook's receiver took the document of the rule Text at the index Value
+	Announced  Kind = "announced"  // the whole follower told of its document for the rule Text at the index Value, which Count others had had
+	Posted     Kind = "posted"     // the webhook's receiver took such a document
 	Stated     Kind = "stated"     // an officer's command for the reason Text ended with Code, and printed Minutes
 	Standing   Kind = "standing"   // the Minutes of `officer status`
 	Transcript Kind = "transcript" // those of `officer log`, or of evidence as `verify` printed it
 	Series     Kind = "series"     // Bytes are the watched gauges' highest levels in steps of Count ms, and raw ones if IsMarked
 	Feed       Kind = "feed"       // the follower that fills a database
 	Fed        Kind = "fed"        // Bytes are that database's rows
+)
+
+// The same, of a fleet on one gateway.
+const (
+	Gateway  Kind = "gateway"  // a line of the process that serves them all
+	Importer Kind = "importer" // the same, of an import into one's spool
+	Uplinked Kind = "uplinked" // the device Text has sent its rows up to the number Value, and Count old rows of it were imported
 )
 
 // Earlier marks the start of the program that an upgrade begins with.

@@ -35,6 +35,14 @@ var Tools = []string{"firmware", "forgetful", "submit", "python"}
 // Subscribers are gauges on MQTT. Messages to the first have a time, so it is also killed. The second is only stopped cleanly.
 var Subscribers = []string{"dated", "undated"}
 
+// Devices are a fleet's. Their names begin alike, and the last is silent for most of the run.
+var Devices = []string{"d1", "d10", "d11", "d2", "d20", "d3", "d4", "d5"}
+
+// FleetValue is the level, in millionths, of a device's live or imported row of some number. No two rows have the same.
+func FleetValue(device int, number int64, isImport bool) int64 {
+	return int64(1+device)*Million + kit.If[int64](isImport, Million/2, 0) + number
+}
+
 // LiveMessages is how many are published last, while both listen.
 const LiveMessages = 20
 
@@ -53,6 +61,7 @@ type Setup struct {
 	Liars    bool // f nodes have fronts that lie to the project's programs
 	Office   bool // there are packs, light and unsealed followers, histories and an archive
 	Duty     bool // there are officers, followers of their rules, and outlets
+	Fleet    bool // there is a gateway with many devices on one subscription, and imports into their spools
 	Changes  bool // the roster changes
 	Retains  bool // nodes drop what two archives hold
 	Skews    bool // the plan sets the nodes' clocks
@@ -111,6 +120,9 @@ func (s *Setup) named() (names []string) {
 	if s.Office {
 		names = append(names, PackerRule)
 	}
+	if s.Fleet {
+		names = append(names, Devices...)
+	}
 	return append(names, kit.If(s.Liars, Tools, nil)...)
 }
 
@@ -124,7 +136,7 @@ func (s *Setup) Sensor(name string) int {
 
 // SignsUnseen says whether one of the project's programs signs for the sensor, so that the record lacks its entries.
 func (s *Setup) SignsUnseen(sensor int) bool {
-	count := kit.If(s.Field, len(Subscribers), 0) + kit.If(s.Office, 1, 0) + kit.If(s.Liars, len(Tools), 0)
+	count := kit.If(s.Field, len(Subscribers), 0) + kit.If(s.Office, 1, 0) + kit.If(s.Fleet, len(Devices), 0) + kit.If(s.Liars, len(Tools), 0)
 	return sensor == SpooledSensor || sensor >= s.Sensors()-count && sensor < s.Sensors()+kit.If(s.Duty, len(OnDuty), 0)
 }
 

@@ -32,6 +32,13 @@ func (v *Valley) KeepOld(processes ...int) {
 	}
 }
 
+// SetAside does the same for dead processes.
+func (v *Valley) SetAside(processes ...int) {
+	for _, p := range processes {
+		v.copyPaused(p, v.Home(p)+"/old")
+	}
+}
+
 // Spoil gives dead processes another disk.
 func (v *Valley) Spoil(disk record.Disk, processes ...int) {
 	for _, p := range processes {
