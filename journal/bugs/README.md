@@ -628,3 +628,4 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A follower that was stopped during a change of the rules sent other documents](bug-a-stop-in-a-switch-sent-other-documents.md)
 - [A renamed rule's alert never ended](bug-a-renamed-rules-alert-never-ended.md)
 - [A new flood passed for a copy of an old one, and a calm reading for an alert](bug-a-flood-passed-for-a-forgotten-one.md)
+- [An import that root ran left `skipped` to root](bug-roots-import-locks-a-gauge-out.md)

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -47,7 +47,31 @@ impl FolderDisk {
 
     fn file(&self, name: &str, create: bool) -> io::Result<Arc<dyn DiskFile>> {
         let path = self.path.join(name);
-        Ok(Arc::new(OpenOptions::new().read(true).write(self.writable).create(create).open(path)?))
+        let mut options = OpenOptions::new();
+        match options.read(true).write(self.writable).open(&path) {
+            Err(error) if create && error.kind() == ErrorKind::NotFound => {}
+            found => return Ok(Arc::new(found?)),
+        }
+        // Only a file that this very call has made is given away, and never the target of a link.
+        match options.clone().create_new(true).open(&path) {
+            Ok(file) => {
+                self.give_to_owner(&file)?;
+                Ok(Arc::new(file))
+            }
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                Ok(Arc::new(options.create(true).open(path)?))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// What root makes in a service's folder must not lock that service out. Nobody else may give a file away.
+    fn give_to_owner(&self, file: &File) -> io::Result<()> {
+        let folder = self.folder.metadata()?;
+        if file.metadata()?.uid() != folder.uid() {
+            _ = fchown(file, Some(folder.uid()), Some(folder.gid()));
+        }
+        Ok(())
     }
 }
 
