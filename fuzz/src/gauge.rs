@@ -22,15 +22,23 @@ pub(crate) fn values_seeds() -> Vec<Vec<u8>> {
     csv.into_iter().chain([senml, r#"{"level":1.25}"#]).map(Vec::from).collect()
 }
 
+/// A file may have an integer of over 63 bits, which is too large for TOML's own values.
+fn has_huge_integer(text: &str) -> bool {
+    text.parse::<toml::Table>().is_err_and(|error| {
+        let word = error.span().and_then(|span| text.get(span)).unwrap_or_default();
+        let is_integer = word.trim_start_matches(['+', '-']).starts_with(|it: char| it.is_ascii_digit());
+        is_integer && format!("it = {word}").parse::<toml::Table>().is_err()
+    })
+}
+
 /// A declaration, the byte 0, and a file. A gauge that is restarted before each record must read the same rows.
 pub(crate) fn declared(bytes: &[u8]) -> bool {
     let mut parts = bytes.splitn(2, |&byte| byte == 0);
     let text = String::from_utf8_lossy(parts.next().unwrap_or_default());
     let as_changes = text.parse::<Changes>().map(|changes| changes.apply_to(""));
     let Ok(declaration) = text.parse::<Declaration>() else { return false };
-    // A file may have an integer that is too large for TOML's own values.
-    let is_toml = text.parse::<toml::Table>().is_ok();
-    assert!(!is_toml || matches!(as_changes, Ok(Ok(_))), "it is refused on the command line: {as_changes:?}");
+    let is_taken = matches!(as_changes, Ok(Ok(_)));
+    assert!(is_taken || has_huge_integer(&text), "it is refused on the command line: {as_changes:?}");
     let (mut decoder, mut rest) = (Decoder::new(declaration.clone(), &[]), parts.next().unwrap_or_default());
     let mut is_taken = true;
     while let Frame::Record(length) = decoder.frame(rest, true) {

@@ -84,11 +84,12 @@ mod tests {
 
     const TICK: Duration = Duration::from_micros(500);
 
-    /// The share of the datagrams that arrive, and their mean wait in milliseconds. Four sites offer about `mbit` to the middle
-    /// link for 4 s, all of it in the first `duty` of every 200 ms. Tallies take 1 to 4 ms, and one in twenty is lost.
-    fn outcome(machines: usize, weather: &str, mbit: f64, duty: f64) -> (f64, f64) {
+    /// The share of the datagrams that arrive, and their mean, p99 and longest wait in milliseconds. Four sites offer about
+    /// `mbit` to the middle link for 4 s, all of it in the first `duty` of every 200 ms. Tallies take 1 to 4 ms, and one in
+    /// twenty is lost.
+    fn outcome(seed: u64, machines: usize, weather: &str, mbit: f64, duty: f64) -> (f64, [f64; 3]) {
         let network = valley(weather, "").0;
-        let [mut traffic, mut luck] = [1, 2].map(ChaCha8Rng::seed_from_u64);
+        let [mut traffic, mut luck] = [2 * seed + 1, 2 * seed + 2].map(ChaCha8Rng::seed_from_u64);
         let mut copies = Vec::from_iter((0..machines).map(|me| {
             let backhauls = Backhauls::new(4);
             (Tallies::new(&backhauls, (me, machines)), backhauls)
@@ -124,7 +125,9 @@ mod tests {
                 }
             }
         }
-        (waits.len() as f64 / count as f64, 1e3 * waits.iter().sum::<f64>() / waits.len() as f64)
+        waits.sort_by(f64::total_cmp);
+        let (mean, last) = (waits.iter().sum::<f64>() / waits.len() as f64, waits.len() - 1);
+        (waits.len() as f64 / count as f64, [mean, waits[last * 99 / 100], waits[last]].map(|it| 1e3 * it))
     }
 
     #[test]
@@ -137,10 +140,14 @@ mod tests {
             (20, 50, 30.0, 0.5),
         ] {
             let weather = format!("sites=4, backhaul_mbit={cap}, backhaul_queue_ms={depth}");
-            let [one, forty] = [1, 40].map(|machines| outcome(machines, &weather, mbit, duty));
-            println!("{weather}, offered {mbit} in {duty}: {one:.3?} and {forty:.3?}");
-            assert!((forty.0 / one.0 - 1.0).abs() < 0.05, "{weather}: {one:?} and {forty:?}");
-            assert!((forty.1 - one.1).abs() < 3.0 + 0.1 * one.1, "{weather}: {one:?} and {forty:?}");
+            for seed in 0..4 {
+                let [one, forty] = [1, 40].map(|machines| outcome(seed, machines, &weather, mbit, duty));
+                let both = format!("{weather}, offered {mbit} in {duty}: {one:.3?} and {forty:.3?}");
+                println!("{both}");
+                assert!((forty.0 / one.0 - 1.0).abs() < 0.05, "{both}");
+                let is_near = |(one, forty): (f64, f64)| (forty - one).abs() < 3.0 + 0.1 * one;
+                assert!(one.1.into_iter().zip(forty.1).all(is_near), "{both}");
+            }
         }
     }
 }

@@ -343,6 +343,19 @@ fn a_chart_has_the_readings_at_both_ends_of_its_span() {
 }
 
 #[test]
+#[should_panic(expected = "the crest is not drawn")]
+fn known_issue_a_chart_keeps_a_crest_among_rows_that_share_a_whole_second() {
+    let (rig, then) = (Rig::with_marks(), now_s() - 600);
+    let rows = (1..).zip(["level=1.5", "level=4.5", "level=0.5", "level=1.5"]);
+    let rows = Vec::from_iter(rows.map(|(number, value)| reading(1, number, then, value)));
+    let network = rig.valley.roster.params().network;
+    seal(&rig, then, vec![rig.valley.sensors[1].sign(&network, &Pack::of_first(&rows).unwrap()).unwrap()]);
+    let points = charted(&rig, 120, then + 60);
+    assert!(points.contains(&(then, 1.5)), "{points:?}");
+    assert!(points.contains(&(then, 4.5)), "the crest is not drawn");
+}
+
+#[test]
 fn a_chart_has_a_corrected_row_in_place_of_the_first() {
     let (rig, then) = (Rig::with_marks(), now_s() - 600);
     report(&rig, 1, 1, then, "level=3.1");

@@ -489,6 +489,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it passes for a longer path")]
+    fn known_issue_a_large_valley_finds_a_queue_whose_delay_is_steady() {
+        let mut surveyor = Surveyor::new(100, 10);
+        let found = (0..6).find_map(|_| surveyor.survey(beyond(60, 520)));
+        assert_eq!(found, Some(500), "it passes for a longer path");
+    }
+
+    #[test]
     fn jitter_at_most_sites_is_no_queue() {
         let (mut surveyor, mut rng) = (Surveyor::new(1000, 10), ChaCha8Rng::seed_from_u64(4));
         let mut trip_ms = |peer: u16| {

@@ -36,7 +36,7 @@ fn a_change_that_was_held_back_for_a_year_has_expired() {
     enact(&site, "revoke gauge-3");
 }
 
-fn post(site: &Site, node: u16, path: &str, body: &Value) {
+pub(crate) fn post(site: &Site, node: u16, path: &str, body: &Value) {
     let send = || ureq::post(format!("http://{}{path}", site.address(node.into()))).send(body.to_string());
     eventually(|| format!("{:?}", send()), || send().ok());
 }

@@ -4,9 +4,10 @@ use std::ops::RangeInclusive;
 
 use tidewatch_proof::SensorId;
 
-use crate::changes::pilot;
+use crate::changes::{enact, pilot};
 use crate::gauges::{GAUGE, counted, logged};
 use crate::harness::{Program, Site};
+use crate::restores::restore_by_the_archives_roster;
 use crate::retention::Guided;
 
 fn dated(levels: RangeInclusive<u32>) -> String {
@@ -166,4 +167,40 @@ fn a_gauge_that_packs_goes_on_after_a_restore() {
     std::thread::sleep(std::time::Duration::from_secs(11));
     gauge.type_line("8");
     gauge.wait_for("saved number 8 ");
+}
+
+#[test]
+fn a_gauge_that_is_enrolled_again_after_a_restore_goes_on_at_its_next_start() {
+    const CULVERT: &str = "gauge --key culvert.key --spool culvert --roster own.toml";
+    let mut guided = Guided::new(pilot());
+    let site = &guided.site;
+    site.submit(1, "level=1");
+    site.run("archive copy --once north", "");
+    for name in ["culvert", "other"] {
+        site.write(
+            &format!("{name}.toml"),
+            &site.run(&format!("keygen sensor --key {name}.key --name {name}"), ""),
+        );
+    }
+    enact(site, "add culvert.toml");
+    site.write("own.toml", &site.read("roster.toml"));
+    site.run(CULVERT, &dated(1..=1));
+    let site = &mut guided.site;
+    let mut gauge = site.spawn(CULVERT);
+    gauge.type_line(dated(2..=2).trim());
+    gauge.wait_for("saved number 2 ");
+    site.nodes.fill_with(|| None);
+    gauge.type_line(dated(3..=3).trim());
+    gauge.wait_for("waiting on disk");
+    drop(gauge);
+    restore_by_the_archives_roster(&mut guided);
+    let site = &guided.site;
+    enact(site, "add other.toml");
+    enact(site, "add culvert.toml");
+
+    let next = site.output(CULVERT, &dated(4..=4));
+    site.run(CULVERT, &dated(4..=4));
+    let log = site.run("tail --from 0 --once --sensor culvert", "");
+    assert!((1..=4).all(|level| log.matches(&format!("level={level}")).count() == 1), "{log}");
+    assert!(next.status.success(), "its next start fails: {next:?}");
 }

@@ -102,22 +102,38 @@ fn a_valley_of_8bd0aed1_that_was_killed_under_load_opens_whole_and_goes_on() {
     go_on_after_a_kill("8bd0aed1");
 }
 
-/// `fixtures/record-kill` made these. Node 3 has the longest log, and stays away until the others have gone on.
-#[cfg(test)]
+#[test]
+fn a_valley_of_48088cfe_that_was_killed_under_load_opens_whole_and_goes_on() {
+    go_on_after_a_kill("48088cfe");
+}
+
+/// Node 3 has the longest log, and stays away until the others have gone on.
 fn go_on_after_a_kill(release: &str) {
-    let mut site = unpack(&format!("{}/tests/fixtures/killed-{release}.tar.xz", env!("CARGO_MANIFEST_DIR")));
+    assert_goes_on_whole(killed(release), 3);
+}
+
+/// `fixtures/record-kill` made these.
+#[cfg(test)]
+pub(crate) fn killed(release: &str) -> Site {
+    let site = unpack(&format!("{}/tests/fixtures/killed-{release}.tar.xz", env!("CARGO_MANIFEST_DIR")));
     if release == "d59622b" {
         for config in (0..4).map(|node| format!("node-{node}/node.toml")) {
             site.write(&config, site.read(&config).split("[limits]").next().unwrap());
         }
     }
-    if release == "8bd0aed1" {
+    if ["8bd0aed1", "48088cfe"].contains(&release) {
         // Its folders have stamps, by which they would be known for copies.
         (0..4).for_each(|node| _ = site.run(&format!("accept-move --config node-{node}/node.toml"), ""));
     }
-    (0..3).for_each(|node| site.start_node(node));
+    site
+}
+
+/// Starts so many nodes of a [`killed`] valley, and the rest once those have saved its gauge's spool.
+#[cfg(test)]
+pub(crate) fn assert_goes_on_whole(mut site: Site, first: u16) {
+    (0..first).for_each(|node| site.start_node(node));
     site.run("gauge --key sensors/0.key --spool spool", "0.5\n");
-    site.start_node(3);
+    (first..4).for_each(|node| site.start_node(node));
     let last: Value = site.run("tail --once -n 1 --json", "").parse().unwrap();
     let (number, index) = (last["number"].as_u64().unwrap() as usize, last["index"].as_u64().unwrap());
     let values = [counted(520), counted(number - 1), vec!["0.5".into()]].concat();

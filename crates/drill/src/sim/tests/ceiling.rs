@@ -27,11 +27,11 @@ impl Ceiling {
         }
     }
 
-    /// Asserts the ceiling alone, for a miss that is too rare to be counted on.
-    pub(super) fn assert_kept(self, scenario: &Scenario) {
-        self.hold(
-            misses(scenario, &Options::default(), 1..self.seeds + 1).iter().map(worst_figure).collect(),
-        );
+    /// Asserts the ceiling alone, for a miss that is too rare to be counted on. Returns the misses.
+    pub(super) fn assert_kept(self, scenario: &Scenario, options: &Options) -> Vec<Report> {
+        let late = misses(scenario, options, 1..self.seeds + 1);
+        self.hold(late.iter().map(worst_figure).collect());
+        late
     }
 
     /// Asserts the ceiling's shares on so many times its seeds, and then the promise. That is for a miss that is too

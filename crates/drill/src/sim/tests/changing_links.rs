@@ -49,7 +49,7 @@ fn with_long_path(delay_ms: u32) -> Scenario {
 /// Its fetch had no parity, so each loss cost a round trip, and one seed in seven missed. Now one in 255 does at most.
 #[test]
 fn a_node_whose_path_turns_long_serves_readings_in_time() {
-    Ceiling { seeds: 255, late: 1, ms: 3800 }.assert_kept(&with_long_path(300));
+    Ceiling { seeds: 255, late: 1, ms: 3800 }.assert_kept(&with_long_path(300), &Options::default());
 }
 
 #[test]

@@ -48,15 +48,6 @@ pub(super) fn assert_timely_with(scenario: &Scenario, options: &Options, seeds: 
     }
 }
 
-/// The ceiling beside an expected failure: at most so many seeds miss, and none by more.
-fn assert_seldom_late(scenario: &Scenario, seeds: u64, misses_max: usize, p99_ms_max: u32) {
-    let report = |seed| simulate(&Scenario { seed, ..scenario.clone() }, &Options::default()).report;
-    let mut late = Vec::from_par_iter((1..=seeds).into_par_iter().map(report));
-    late.retain(|report| is_late(report, &["over the limit"]));
-    assert!(late.len() <= misses_max, "{} seeds miss", late.len());
-    late.iter().for_each(|report| assert!(report.saved_ms.p99 <= p99_ms_max, "{report}"));
-}
-
 fn assert_timely(name: &str, seeds: u64, ceiling: Ceiling) {
     ceiling.assert_timely(&shipped(&format!("known-issues/{name}")), &Options::default(), seeds);
 }
@@ -135,6 +126,14 @@ fn authors_that_die_soon_after_a_pause_are_seldom_replaced_late() {
     assert!(mean_ms <= 2570, "the mean of the p99s is {mean_ms} ms");
 }
 
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_authors_that_die_soon_after_a_pause_are_replaced_within_3100_ms() {
+    let mut scenario = shipped("pause-then-death");
+    scenario.expect.p99_ms = Some(3100.0);
+    assert_timely_with(&scenario, &Options::default(), 1023);
+}
+
 /// About one seed in 80 misses.
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
@@ -173,7 +172,8 @@ fn known_issue_a_liar_that_shows_its_ticket_to_one_node_delays_no_reading() {
 
 #[test]
 fn an_ambush_on_short_paths_seldom_delays_a_reading() {
-    Ceiling { seeds: OFTEN, late: 1, ms: 3300 }.assert_kept(&shipped("known-issues/small-ambush"));
+    Ceiling { seeds: OFTEN, late: 1, ms: 3300 }
+        .assert_kept(&shipped("known-issues/small-ambush"), &Options::default());
 }
 
 /// Longer paths stand in for the lag of a large valley.
@@ -292,12 +292,9 @@ fn known_issue_calls_far_ahead_delay_no_reading() {
 
 #[test]
 fn a_false_clock_seldom_delays_readings_on_full_links() {
-    assert_seldom_late(&shipped("full-false-clock"), SOMETIMES, 2, 6400);
-}
-
-#[test]
-fn a_false_clock_keeps_within_its_ceiling_on_full_links() {
-    Ceiling { seeds: 7, late: 2, ms: 3800 }.assert_kept(&shipped("full-false-clock"));
+    let (scenario, options) = (shipped("full-false-clock"), Options::default());
+    let late = Ceiling { seeds: SOMETIMES, late: 2, ms: 3800 }.assert_kept(&scenario, &options);
+    late.iter().for_each(|report| assert!(report.saved_ms.p99 <= 6400, "{report}"));
 }
 
 /// With a fifth lost, about one seed in a hundred misses, and takes up to 8 s.
@@ -390,6 +387,14 @@ fn gauges_on_slow_radio_links_are_timely() {
 fn radio_gauges_let_slow_processors_recover_from_a_pause() {
     let options = Options { cpu_factor: 46.0, ..Options::default() };
     assert_timely_with(&shipped("radio-pause"), &options, OFTEN);
+}
+
+#[test]
+fn radio_gauges_seldom_keep_slower_processors_late_30_s_after_a_pause() {
+    let mut paused = shipped("radio-pause");
+    paused.expect.excuse = vec![[0.0, 35.0]];
+    let options = Options { cpu_factor: 48.0, ..Options::default() };
+    Ceiling { seeds: 15, late: 3, ms: 9000 }.assert_kept(&paused, &options);
 }
 
 /// Nearly half of the seeds miss. On processors that are 8% faster, hardly any does.

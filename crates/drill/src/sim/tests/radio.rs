@@ -79,9 +79,8 @@ fn readings_are_saved_within_3_s_over_a_slow_and_lossy_link() {
     assert!(report.saved_ms.p99 <= 3000, "a slow link breaks the promise: {report}");
 }
 
-#[test]
-#[should_panic(expected = "a slow link breaks the promise")]
-fn known_issue_five_readings_a_second_are_saved_within_3_s_over_a_slow_and_lossy_link() {
+/// The p99s of 40 seeds, in order.
+fn five_readings_a_second() -> Vec<u32> {
     let load = "sensors = 10, period_ms = 200, link = { delay_ms = [250, 350], loss = 0.2 }";
     let slow = scenario(4, 10, &format!("load = {{ {load} }}"));
     let p99_ms = |seed| passed(&Scenario { seed, ..slow.clone() }, &Options::default()).saved_ms.p99;
@@ -89,7 +88,21 @@ fn known_issue_five_readings_a_second_are_saved_within_3_s_over_a_slow_and_lossy
     all.sort_unstable();
     // About one seed in eight takes over 7 s.
     assert!(all[31] <= 7000 && all[39] <= 11_000, "a known miss has grown: {all:?}");
+    all
+}
+
+#[test]
+#[should_panic(expected = "a slow link breaks the promise")]
+fn known_issue_five_readings_a_second_are_saved_within_3_s_over_a_slow_and_lossy_link() {
+    let all = five_readings_a_second();
     assert!(all[39] <= 3000, "a slow link breaks the promise: {all:?}");
+}
+
+#[test]
+#[should_panic(expected = "a seed takes over 7 s")]
+fn known_issue_five_readings_a_second_are_saved_within_7_s_over_a_slow_and_lossy_link() {
+    let all = five_readings_a_second();
+    assert!(all[39] <= 7000, "a seed takes over 7 s: {all:?}");
 }
 
 /// It hands in one datagram of readings for each seal.

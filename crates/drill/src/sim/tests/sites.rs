@@ -54,8 +54,12 @@ fn a_correct_node_in_a_site_that_liars_own_keeps_its_time() {
 fn a_quorum_that_needs_such_nodes_keeps_its_time() {
     let mut scenario = Scenario { seconds: 6.0, ..shipped("mesh/captives") };
     scenario.load.sensors = 400;
-    let report = simulate(&scenario, &Options::default()).report;
-    assert!(report.passed, "{report}");
+    let reports = Vec::from_par_iter(
+        (1..=8)
+            .into_par_iter()
+            .map(|seed| simulate(&Scenario { seed, ..scenario.clone() }, &Options::default()).report),
+    );
+    reports.iter().for_each(|report| assert!(report.passed, "{report}"));
 }
 
 /// These liars echo, so they share their site's budget with its correct nodes. They serve nothing, and vote for no seal.
@@ -106,14 +110,17 @@ fn known_issue_liars_who_flood_the_backhauls_stall_no_reading_for_long() {
 fn flood_beside_power_cuts(seed: Option<u64>) -> crate::report::Report {
     let trial = Trial::draw(249, Valleys { sparse: true, ..Valleys::default() });
     let seed = seed.unwrap_or(trial.scenario.seed);
-    simulate(&Scenario { named_share: None, seed, ..trial.scenario }, &trial.options).report
+    let report = simulate(&Scenario { named_share: None, seed, ..trial.scenario }, &trial.options).report;
+    let is_within = report.readings.saved == report.readings.signed && report.saved_ms.max <= 100_000;
+    assert!(is_within, "a known miss has grown: {report}");
+    report
 }
 
-/// The same beside power cuts, where nothing is saved for up to 64 s. About half of all seeds miss.
+/// The same beside power cuts, where readings wait up to 72 s. About a third of all seeds miss.
 #[test]
 #[should_panic(expected = "a promise of time is missed")]
 fn known_issue_a_flood_between_named_sites_does_not_stop_a_restarted_quorum() {
-    let seeds = [None, Some(1), Some(2), Some(4), Some(5), Some(6)];
+    let seeds = Vec::from_iter((1..=12).map(Some).chain([None]));
     let mut late = Vec::from_par_iter(seeds.into_par_iter().map(flood_beside_power_cuts));
     late.retain(|report| super::known_issues::is_late(report, &["a connected quorum left"]));
     assert!(late.is_empty(), "a promise of time is missed: {}", late[0]);

@@ -16,4 +16,6 @@ fn skimming_costs_a_busy_valley_no_time_in_a_bad_night() {
     };
     let (stepped, skimmed) = (total(true), total(false));
     assert!(skimmed != stepped && skimmed < stepped * 11 / 10, "{skimmed} ms against {stepped}");
+    // Otherwise both could grow slower together. With a whole step for every datagram, the medians once added up to this.
+    assert!(skimmed < 677 * 11 / 10, "{skimmed} ms");
 }

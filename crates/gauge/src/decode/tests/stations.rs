@@ -296,11 +296,14 @@ fn a_state_that_first_changes_between_two_inputs_costs_no_row() {
 
 #[test]
 fn a_long_title_is_named_by_its_beginning() {
-    let [one, next] = ["ford_261104101240", "ford_261204091100"]
-        .map(|it| format!("FILENAME : C:/Diver/Exports/{it}_X1.CSV"));
-    let outcome = titled("", &[&one, &next]);
-    assert!(
-        outcome.values() == "level=1" && outcome.reasons[0].contains("`FILENAME` above it"),
-        "{outcome:?}"
-    );
+    let under = |ending| {
+        let [one, next] = ["ford_261104101240", "ford_261204091100"]
+            .map(|it| format!("FILENAME : C:/Diver/Exports/{it}{ending}.CSV"));
+        titled("", &[&one, &next])
+    };
+    let (other, own) = (under("_X1"), under(""));
+    assert_eq!((&*other.values(), other.reasons.len()), ("level=1", 1), "{other:?}");
+    assert!(other.reasons[0].contains("`FILENAME` above it"), "{other:?}");
+    // A name that ends in its date is the same station's.
+    assert_eq!((&*own.values(), own.reasons.len()), ("level=1 level=2", 0), "{own:?}");
 }

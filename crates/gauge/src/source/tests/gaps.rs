@@ -57,6 +57,15 @@ fn a_counter_leaves_a_gap_only_where_no_later_total_holds_the_rain() {
     assert_eq!(stored("rain.counter = true", &["rain 10 11 NAN 9999 13 4 7"]), "1 2 gap 3");
     // This line may be of a logger whose totals will never be read.
     assert_eq!(stored("rain.counter = true", &["rain 10 11 1,2 13"]), "1 gap 2");
+    assert_eq!(stored("rain.counter = true\nmissing = -9999", &["rain 10 11 NAN -9999 13 4 7"]), "1 2 gap 3");
+}
+
+#[test]
+#[should_panic(expected = "a needless gap")]
+fn known_issue_a_counters_undeclared_failure_code_leaves_no_gap_if_a_later_total_holds_the_rain() {
+    let rows = stored("rain.counter = true", &["rain 10 11 NAN -9999 13 4 7"]);
+    assert_eq!(rows.replace("gap ", ""), "1 2 3");
+    assert_eq!(rows, "1 2 gap 3", "a needless gap");
 }
 
 #[test]

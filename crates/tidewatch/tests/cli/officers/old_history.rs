@@ -62,8 +62,11 @@ fn a_new_follower_and_the_page_find_rules_and_a_suspension_that_every_node_has_d
     let _followers =
         [follow(site, "end", "--logged-rules --from end"), follow(site, "first", "--logged-rules")];
     expect(site, &["end"], UNKNOWN, "gauge-");
-    _ = [(); 2].map(|()| site.submit(0, "level=1"));
+    site.submit(0, "level=1");
     site.submit(7, "level=9");
+    expect(site, &["first"], UNKNOWN, "gauge-7 is suspended");
+    // The follower that began at the end cannot know that its first reading follows no gap.
+    site.submit(0, "level=1");
     expect(site, &["end", "first"], UNKNOWN, "gauge-7 is suspended");
     expect_on_the_page(site, 0, "unknown");
     assert!(site.run("officer status", "").contains("officer-9 suspends gauge-7"));
