@@ -18,6 +18,7 @@ use super::sdi12::{Commands, Exchange};
 use super::section::Section;
 use super::sent_again::Seen;
 use super::table::{Table, Titles};
+use super::time::Paces;
 use super::totals::History;
 use super::{Record, digest};
 use crate::encode;
@@ -114,6 +115,7 @@ pub(super) struct Added {
     pub(super) counted_by: Vec<(u32, u32)>,
     /// The day since 1970 of the last dated row.
     last_day: u16,
+    pub(super) paces: Paces,
 }
 
 impl State {
@@ -175,6 +177,7 @@ impl State {
         self.added.titles.begin_input();
         self.added.preamble.begin_input();
         self.added.constants.begin_input();
+        self.added.paces.begin_input();
         self.added.broken = None;
         self.added.old_total = None;
         self.added.head_units.clear();
