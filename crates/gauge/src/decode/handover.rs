@@ -74,6 +74,16 @@ impl Decoder {
         State::load(state, Self::fingerprint_of(state)?).counters.get(&Kind::RAIN).map(|it| it.counted_ms)
     }
 
+    /// Holds it to the names that these states have had, whatever their fields. The later of two holds.
+    pub(crate) fn take_over_names(&mut self, states: &[&[u8]]) {
+        let known = &mut self.state.added.stations.1;
+        for state in states.iter().filter_map(|saved| Some(State::load(saved, Self::fingerprint_of(saved)?)))
+        {
+            known.retain(|own| state.added.stations.1.iter().all(|it| it.0 != own.0));
+            known.extend(state.added.stations.1);
+        }
+    }
+
     pub(crate) fn has_counter(&self) -> bool {
         self.declaration.has_counter()
     }

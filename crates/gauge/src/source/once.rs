@@ -65,6 +65,7 @@ pub(super) async fn import(
     };
     let (mut decoder, _) = saved.decoder_for(declaration.clone());
     decoder.forget_counters();
+    decoder.take_over_names(&saved.decoders());
     let mut lines = Lines::new(declaration, &decoder.state(), Line::default());
     lines.begin();
     let (mut has_told_counted, mut has_told_present) = (false, false);

@@ -231,8 +231,7 @@ fn an_import_adds_no_rain_that_a_live_counter_has_stepped_over_or_will() {
 }
 
 #[test]
-#[should_panic(expected = "another station's row is signed")]
-fn known_issue_an_import_under_other_fields_is_held_to_no_station() {
+fn an_import_under_other_fields_is_held_to_the_gauges_station() {
     let site = Site::start();
     let give = |station: &str, time: u64, column: &str, options: &str| {
         site.write("rows.csv", &format!("time,station,{column}\n{time},{station},1.5\n"));
@@ -241,4 +240,31 @@ fn known_issue_an_import_under_other_fields_is_held_to_no_station() {
     };
     assert!(!give("Weir", 1_700_000_000, "level", "").is_empty());
     assert!(give("Ford", 1_600_000_000, "stage", " --import").is_empty(), "another station's row is signed");
+    assert!(!give("Weir", 1_600_000_000, "stage", " --import").is_empty());
+}
+
+#[test]
+#[should_panic(expected = "another station's row is signed")]
+fn known_issue_an_import_that_names_its_station_in_another_field_is_held_to_none() {
+    let site = Site::start();
+    let give = |field: &str, row: &str, options: &str| {
+        site.write("rows.csv", &format!("time,{field},level\n{row},1.5\n"));
+        let terms = "--declare time.from=time --declare level.from=level";
+        site.output(&format!("{GAUGE} rows.csv {terms}{options}"), "").stdout
+    };
+    assert!(!give("station", "1700000000,Weir", "").is_empty());
+    assert!(give("site", "1600000000,Ford", " --import").is_empty(), "another station's row is signed");
+}
+
+#[test]
+#[should_panic(expected = "a step is lost")]
+fn known_issue_imports_of_a_counters_files_lose_no_rain_between_them() {
+    let site = Site::start();
+    for totals in [[1, 2], [3, 4]] {
+        let rows = totals.map(|it| format!("time={},rain={it}\n", 1_600_000_000 + 3_600 * it));
+        site.write("rain.csv", &rows.concat());
+        site.run(&format!("{GAUGE} rain.csv --declare rain.counter=true --import"), "");
+    }
+    let amounts = readings(&site).into_iter().map(|it| it.measurements[0].to_f64());
+    assert_eq!(amounts.sum::<f64>(), 3.0, "a step is lost");
 }
