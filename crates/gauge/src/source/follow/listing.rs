@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
 
-use super::names::{differ_in_date, has_calendar, is_between, is_of_other_date, is_rotation};
+use super::names::{
+    differ_in_date, has_calendar, is_between, is_of_other_date, is_of_series, is_rotation, uncompressed,
+};
 use crate::source::about;
 
 #[derive(Clone)]
@@ -22,6 +24,8 @@ pub(super) struct Listing {
     pub(super) own: Option<Listed>,
     /// Those with the names of rotated files, and those that a link in the path has led to.
     pub(super) rotated: Vec<Listed>,
+    /// Those that have had such a name and are compressed, and those that the link may have led to.
+    pub(super) out_of_reach: Vec<Listed>,
     /// The file that was being read, if it has a name of no known form. A new file may have got its inode.
     pub(super) renamed: Option<Listed>,
 }
@@ -55,7 +59,13 @@ impl Listing {
         // A file that is renamed meanwhile can be missing from a folder's list, or be in it twice.
         let [first, second] = [(); 2].map(|()| Self::take_once(path, earlier, last_inode));
         let all = |it: &Self| {
-            Vec::from_iter(it.own.iter().chain(&it.rotated).map(|it| (it.path.clone(), inode(&it.about))))
+            Vec::from_iter(
+                it.own
+                    .iter()
+                    .chain(&it.rotated)
+                    .chain(&it.out_of_reach)
+                    .map(|it| (it.path.clone(), inode(&it.about))),
+            )
         };
         second.and_then(|second| if all(&first?) == all(&second) { Ok(second) } else { Err(in_motion()) })
     }
@@ -71,20 +81,27 @@ impl Listing {
             names.insert(earlier.into());
             names.extend(passed(earlier, target.as_deref().unwrap_or(earlier))?);
         }
-        let (mut rotated, mut renamed) = (Vec::new(), None);
+        let (mut rotated, mut out_of_reach, mut renamed) = (Vec::new(), Vec::new(), None);
         for name in names {
             for entry in beside(&name)? {
-                if entry.path() == name || is_rotation(&name, &entry.path()) {
+                let is_own = |path: &Path| path == name || is_rotation(&name, path);
+                if is_own(&entry.path()) {
                     rotated.extend(Listed::at(entry.path())?);
+                } else if uncompressed(&entry.path()).is_some_and(|plain| is_own(&plain) && !plain.exists()) {
+                    out_of_reach.extend(Listed::at(entry.path()).ok().flatten());
                 } else if entry.ino() == last_inode {
                     renamed = Listed::at(entry.path()).ok().flatten();
                 }
             }
         }
+        if let (Some(earlier), Some(own)) = (earlier, &own) {
+            out_of_reach.extend(maybe_passed(earlier, own)?);
+        }
         let mut seen = BTreeSet::from_iter(own.iter().map(|own| inode(&own.about)));
         let mut is_new = |it: &Listed| it.about.is_file() && seen.insert(inode(&it.about));
         rotated.retain(&mut is_new);
-        Ok(Self { own, rotated, renamed: renamed.filter(is_new) })
+        out_of_reach.retain(&mut is_new);
+        Ok(Self { own, rotated, out_of_reach, renamed: renamed.filter(is_new) })
     }
 }
 
@@ -119,6 +136,28 @@ fn passed(from: &Path, to: &Path) -> io::Result<Vec<PathBuf>> {
         paths = below;
     }
     Ok(paths)
+}
+
+/// The files of the same series that stand between those two, by their names or by their last writes.
+fn maybe_passed(from: &Path, to: &Listed) -> io::Result<Vec<Listed>> {
+    let (since, mut all) = (from.metadata().ok().map(|it| modified(&it)), Vec::new());
+    let mut paths = BTreeSet::new();
+    for end in [from, &to.path].into_iter().filter(|_| from != to.path) {
+        paths.extend(beside(end)?.into_iter().map(|it| it.path()));
+    }
+    let name = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    for path in
+        paths.into_iter().filter(|it| it != from && is_of_series(&name(from), &name(it), &name(&to.path)))
+    {
+        let is_named_between = from < path && path < to.path;
+        let is_between = |it: &Listed| {
+            is_named_between
+                || since.is_some_and(|since| since < modified(&it.about))
+                    && modified(&it.about) <= modified(&to.about)
+        };
+        all.extend(Listed::at(path).ok().flatten().filter(|it| it.about.len() > 0 && is_between(it)));
+    }
+    Ok(all)
 }
 
 /// All in its folder. A user may be allowed to read a file, and not to list its folder.

@@ -7,6 +7,7 @@
 mod leap;
 mod listing;
 mod names;
+mod out_of_reach;
 mod survey;
 mod trail;
 

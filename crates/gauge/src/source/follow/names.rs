@@ -1,6 +1,6 @@
 //! The names that a followed file's earlier parts may have. Their rows put them in order.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// A number in the middle of a name may be another logger's, as in `weir-2.csv`, unless it is as long as a date.
 const DATE_DIGITS_MIN: usize = 8;
@@ -24,9 +24,35 @@ pub(super) fn is_rotation(path: &Path, other: &Path) -> bool {
     other.strip_prefix(&*own).is_some_and(|end| is_day(end) || is_ending(end)) || middle.is_some_and(is_day)
 }
 
+/// The name that a file has had, if it is compressed.
+pub(super) fn uncompressed(path: &Path) -> Option<PathBuf> {
+    let ending = path.extension()?;
+    ["gz", "bz2", "xz", "zst", "lz4", "zip", "Z"]
+        .iter()
+        .any(|it| ending == *it)
+        .then(|| path.with_extension(""))
+}
+
 /// Whether the names differ only in their dates, and that of `name` lies between the others.
 pub(super) fn is_between(old: &str, name: &str, new: &str) -> bool {
     differ_in_date(old, new) && old < name && name < new && shape(name) == shape(old)
+}
+
+/// Whether `name` differs from two others only from the first number in which those differ to the last.
+pub(super) fn is_of_series(old: &str, name: &str, new: &str) -> bool {
+    let [old, name, new] = [old, name, new].map(|it| {
+        Vec::from_iter(it.as_bytes().chunk_by(|one, next| one.is_ascii_digit() == next.is_ascii_digit()))
+    });
+    let differs = |(one, other): (&&[u8], &&[u8])| one != other;
+    let (Some(first), Some(last)) =
+        (old.iter().zip(&new).position(differs), old.iter().zip(&new).rposition(differs))
+    else {
+        return false;
+    };
+    let is_free = |at: usize| {
+        (first..=last).contains(&at) && old[at][0].is_ascii_digit() && name[at][0].is_ascii_digit()
+    };
+    name.len() == old.len() && (0..old.len()).all(|at| name[at] == old[at] || is_free(at))
 }
 
 /// Whether a date has begun where two names first differ.

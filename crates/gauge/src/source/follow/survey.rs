@@ -25,6 +25,7 @@ impl Follower {
         let is_open = |file: &Listed| open.as_ref().is_some_and(|open| file.is(open));
         let (mut trail, mut unread) = self.unread(&listing)?;
         unread.retain(|file| !is_open(file));
+        self.account_for_others(&listing, &mut trail);
         if let Some(own) = listing.own.as_ref().filter(|own| is_open(own) && unread.is_empty()) {
             trail.set_target(&own.path);
         }

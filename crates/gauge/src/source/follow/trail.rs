@@ -73,6 +73,16 @@ impl Done {
         }
     }
 
+    /// One of which no bytes are at hand.
+    pub(super) fn plain(length: u64, modified: Option<(i64, i64)>) -> Self {
+        Self { length, ends: None, modified }
+    }
+
+    /// Whether a file that is not read may be this one: by the length that it states, or else by the time, which compressors keep.
+    pub(super) fn may_be(self, length: Option<u32>, modified: (i64, i64)) -> bool {
+        length.map_or(self.modified == Some(modified), |length| length == self.length as u32)
+    }
+
     pub(super) fn unread(self) -> Self {
         Self { modified: None, ..self }
     }

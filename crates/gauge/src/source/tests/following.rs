@@ -119,6 +119,25 @@ fn a_link_that_has_gone_through_folders_of_months_and_years_loses_no_day_and_tak
 }
 
 #[test]
+fn a_link_that_has_passed_files_with_no_plain_date_leaves_one_gap_and_one_that_has_passed_none_leaves_none() {
+    for names in [
+        "wN_8.CSV wN_9.CSV wN_10.CSV wN_11.CSV",
+        "270130_wN.csv 270131_wN.csv 270201_wN.csv 270202_wN.csv",
+        "wN_30-01-2027 wN_31-01-2027 wN_01-02-2027 wN_02-02-2027",
+    ] {
+        let mut rig = Rig::new();
+        for (value, name) in (1..).zip(names.split(' ')) {
+            rig.write(&name.replace('N', "7"), &dated([value]));
+            rig.write(&name.replace('N', "8"), &dated([80 + value]));
+            symlink(name.replace('N', "7"), rig.path("new")).unwrap();
+            fs::rename(rig.path("new"), rig.path("rows")).unwrap();
+            (0..2).filter(|_| value != 2).for_each(|_| rig.catch_up(&mut rig.follower("rows")));
+        }
+        assert_eq!(rig.heights(), "1 gap 3 4", "{names}");
+    }
+}
+
+#[test]
 fn a_file_keeps_its_place_under_another_spelling_of_its_path() {
     let mut rig = Rig::new();
     symlink(".", rig.path("link")).unwrap();
@@ -407,16 +426,70 @@ fn a_long_file_whose_header_has_changed_is_read_in_its_order() {
     assert!(stored.starts_with("flow=1 flow=2 ") && !stored.contains("rain"), "{stored}");
 }
 
+impl Rig {
+    /// As `logrotate` does with `compress`, and perhaps with `delaycompress`.
+    fn rotate_and_compress(&mut self, copies: bool, delays: bool) {
+        for age in (1..9).rev() {
+            fs::rename(self.path(&format!("rows.{age}.gz")), self.path(&format!("rows.{}.gz", age + 1))).ok();
+        }
+        self.rotate(copies);
+        let path = self.path(if delays { "rows.2" } else { "rows.1" });
+        assert!(!path.exists() || std::process::Command::new("gzip").arg(path).status().unwrap().success());
+    }
+}
+
 #[test]
-#[should_panic(expected = "lost with no gap")]
-fn known_issue_rows_that_are_rotated_into_a_compressed_file_unread_are_logged_or_leave_a_gap() {
+fn rows_that_are_rotated_into_a_compressed_file_unread_leave_a_gap_and_no_others_do() {
+    for seed in 0..60 {
+        let (mut rig, mut random) = (Rig::new(), StdRng::seed_from_u64(seed));
+        let (copies, delays, is_restarted) = (seed % 2 == 0, seed % 4 < 2, seed % 3 == 0);
+        rig.write("rows", &dated([10]));
+        rig.rotate_and_compress(copies, false);
+        let (mut follower, mut stored, mut last) = (rig.follower("rows"), Vec::new(), 10);
+        for round in 0..8 {
+            let first = last + 1;
+            // Each file has a length of its own.
+            for _ in 0..if round == 0 { 0 } else { random.random_range(0..3) } {
+                let count = random.random_range(0..3);
+                rig.append(
+                    "rows",
+                    &(dated(last + 1..=last + count) + &"\n".repeat(count as usize * last as usize)),
+                );
+                last += count;
+                rig.rotate_and_compress(copies, delays);
+            }
+            last += 1;
+            rig.append("rows", &dated([last]));
+            if is_restarted {
+                follower = rig.follower("rows");
+            }
+            follower.recheck_now();
+            while follower.step().unwrap() {}
+            rig.spool.take(&std::mem::take(&mut follower.out)).unwrap();
+            let new = rig.stored();
+            let rows = new.iter().filter(|it| *it != "gap").count();
+            stored.extend(new.clone());
+            assert_eq!(rows < new.len(), rows as u32 <= last - first, "seed {seed}: {stored:?} up to {last}");
+        }
+    }
+}
+
+#[test]
+fn a_compressed_backup_of_a_followed_file_leaves_no_gap() {
     let mut rig = Rig::new();
     rig.write("rows", &dated([1]));
     rig.read(true);
+    rig.write("rows-20270115.xz", "a backup");
     rig.append("rows", &dated([2]));
-    rig.rotate(false);
-    assert!(std::process::Command::new("gzip").arg(rig.path("rows.1")).status().unwrap().success());
-    rig.append("rows", &dated([3]));
     rig.read(true);
-    assert_ne!(rig.heights(), "1 3", "a row is lost with no gap");
+    assert_eq!(rig.heights(), "1 2");
+}
+
+#[test]
+#[should_panic(expected = "the new row waits")]
+fn known_issue_a_new_row_does_not_wait_for_a_long_file_whose_last_rows_have_changed() {
+    let (mut rig, mut follower) = Rig::after_a_long_table();
+    let table = long_table("time,level,rain", 100_001..160_000).replace("1700159999,49,", "1700159999,48,");
+    rig.write("rows", &(table + "1700160000,77,160000\n"));
+    assert!(rig.take_a_few_steps(&mut follower).contains("77"), "the new row waits");
 }
