@@ -256,6 +256,12 @@ pub enum BadInput {
     /// It has a time of its own, for which the spool cannot say what it has logged.
     #[error("the spool no longer knows which rows of that time it has logged, so this one might be doubled")]
     Forgotten,
+    /// A spool that lacks the conversion of its time has found another value for it in the log.
+    #[error(
+        "the log has other values for their times, perhaps under an earlier `offset`, `scale` or `unit`: if the log's are \
+         wrong, have officers correct them"
+    )]
+    LoggedOtherwise,
     /// It was stored as it came, and fails its checksum.
     #[error("it is damaged on the disk, so its rows may be missing from the log")]
     Damaged,

@@ -41,6 +41,8 @@ pub(crate) struct Known {
     imported_rain: BTreeSet<u64>,
     /// Its amounts, where they are not 0.
     wet: BTreeMap<u64, Key>,
+    /// The last row of the present message, if it has brought new rain.
+    pub(super) last_wet: Option<Sample>,
     /// The times of the old totals behind which their input had nothing more.
     last_totals: BTreeSet<u64>,
     /// The times of those rows that bring rain, and the earliest time of any row that was stored before them.
@@ -256,13 +258,29 @@ pub(super) fn remembered(state: &State) -> impl Iterator<Item = (&Leaf, Span)> {
     logged.filter_map(|leaf| Some((leaf, leaf.dated?)))
 }
 
+/// A quarter of those stay, whatever their dates: the ones that were stored last, since a reset clock's are the earliest.
+fn forgettable(state: &State) -> Vec<(&Leaf, Span)> {
+    let mut pages = Vec::from_iter(remembered(state));
+    pages.truncate(pages.len() - pages.len() / 4);
+    pages
+}
+
+/// Forgets all of the page that ends earliest, which takes no new page of rows. It tells whether there was one.
+pub(super) fn forget_page(state: &mut State, mirror: &Mirror) -> bool {
+    let Some((leaf, span)) = forgettable(state).into_iter().min_by_key(|it| it.1.last) else { return false };
+    let leaf = leaf.clone();
+    match leaf.read(mirror) {
+        Ok(Some(rows)) => state.hot.let_go.add(rows.iter().filter_map(Stored::date).collect(), Vec::new()),
+        _ => state.hot.let_go.add(Vec::new(), vec![span]),
+    }
+    Arc::make_mut(&mut state.cold).leaves.retain(|it| *it != leaf);
+    true
+}
+
 /// Forgets the earliest rows, and tells whether that has freed a page.
-///
-/// A quarter of the pages stay, whatever their dates: those that were stored last, since a reset clock's are the earliest.
 pub(super) fn forget_earliest(state: &mut State, mirror: &Mirror) -> bool {
     let cold = State { loose: Vec::new(), ..state.clone() };
-    let mut pages = Vec::from_iter(remembered(&cold));
-    pages.truncate(pages.len() - pages.len() / 4);
+    let mut pages = forgettable(&cold);
     pages.sort_by_key(|(_, span)| span.first);
     let (mut rows, mut times, mut unread) = (state.loose.clone(), Vec::new(), Vec::new());
     for (count, pair) in (1..).zip(pages.windows(2)) {

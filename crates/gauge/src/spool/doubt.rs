@@ -15,6 +15,8 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Kind;
 
+use super::dated::Verdict;
+use super::last_word::LastWord;
 use crate::decode::{Refusal, Row};
 use crate::delivery::Rows;
 
@@ -22,10 +24,6 @@ use crate::delivery::Rows;
 const KNOWN: (usize, usize) = (32, 1024);
 /// After so many readings of an input without a known one, the others give their room in the head back.
 const IDLE_MAX: u8 = 16;
-/// The most lines of a footer.
-const FOOTER_MAX: usize = 32;
-/// A footer that one file has lacked, as a download that is cut short does, must end so many in a row to count again.
-const FOOTER_PROOFS: u8 = 3;
 /// A logger's dates run no faster than so many times the gauge's clock. Those of an export run far faster.
 const PACE_MAX: u64 = 4;
 
@@ -42,11 +40,7 @@ pub(super) struct Doubt {
     /// How many of those digests, from the oldest on, may yet stand for a line of the file that is being read. Each stands for
     /// one, and none for a line that is added behind the file's new rows.
     unmatched: u16,
-    /// The digests of the lines that the first file had behind its last row and that keep coming there, each with the
-    /// [proofs](FOOTER_PROOFS) that it owes.
-    footer: Option<Vec<(u32, u8)>>,
-    /// Those behind the last row of the file that is being read, if that row is new.
-    behind_new: Option<Vec<u32>>,
+    last_word: LastWord,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -92,13 +86,16 @@ impl Doubt {
     /// Takes the beginning of a message.
     pub(super) fn enter(&mut self, rows: &Rows) {
         if rows.begins_file {
-            (self.unmatched, self.behind_new) = (self.known.len() as u16, None);
+            self.unmatched = self.known.len() as u16;
+            self.last_word.begin_file();
         }
     }
 
     /// Takes a row, before it is stored.
-    pub(super) fn note_row(&mut self, is_new: bool, scene: &Scene) {
-        self.behind_new = (is_new && scene.is_of_file).then(Vec::new);
+    pub(super) fn note_row(&mut self, row: &Row, verdict: &Verdict, scene: &Scene) {
+        if scene.is_of_file {
+            self.last_word.note_row(&row.sample, verdict);
+        }
     }
 
     /// Takes a refused record and its date, behind rows that are dated up to `stored_ms`. It tells whether that needs a gap.
@@ -117,9 +114,10 @@ impl Doubt {
                 self.known.push_back(digest);
                 self.unmatched -= 1;
             }
-            let lines = self.behind_new.iter_mut().filter(|it| date_ms.is_none() && it.len() < FOOTER_MAX);
-            lines.for_each(|it| it.push(digest));
             if unmatched.is_some() || place.is_some() && (date_ms.is_some() || scene.ends_input) {
+                if date_ms.is_none() {
+                    self.last_word.note_line();
+                }
                 self.idle = 0;
                 return false;
             }
@@ -129,17 +127,10 @@ impl Doubt {
         self.begin(refusal.kind, date_ms.filter(|_| refusal.is_own && date_ms >= stored_ms), scene)
     }
 
-    /// A line behind a file's last row is as new as that, whatever its bytes, unless it is the files' footer. It tells whether
-    /// such a line needs a gap.
-    pub(super) fn ends_in_new_line(&mut self, rows: &Rows, scene: &Scene) -> bool {
-        let Some(last) = self.behind_new.take_if(|_| rows.to_come == 0) else { return false };
-        let footer = self.footer.get_or_insert_with(|| last.iter().map(|&it| (it, 0)).collect());
-        let has_new = last.iter().any(|&it| !footer.contains(&(it, 0)));
-        footer.retain(|(line, owed)| last.contains(line) || *owed == 0);
-        for (line, owed) in footer {
-            *owed = if last.contains(line) { owed.saturating_sub(1) } else { FOOTER_PROOFS };
-        }
-        has_new && !self.is_open() && self.begin(None, None, scene)
+    /// Takes the end of a message, and tells whether something that was passed over in it [may be new](super::last_word) and
+    /// needs a gap.
+    pub(super) fn may_lack_newest(&mut self, rows: &Rows, scene: &Scene) -> bool {
+        scene.is_of_file && self.last_word.may_be_skipped(rows) && self.begin(None, None, scene)
     }
 
     fn keep_known(&mut self, count: usize) {

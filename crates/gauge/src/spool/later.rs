@@ -8,18 +8,22 @@
 //! What was set back is signed as an import, since behind a later reading it must neither end a flood nor begin one. A gap
 //! tells the rules where rows that were no imports are missing.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewatch_proof::{Measurement, Occasion};
+
 use super::credit::{Cost, Moment};
 use super::page::PAGE_BYTES;
 use super::queue::{Later, Part, Queue, Run};
-use super::rows::{Span, Stored};
+use super::rows::{Leaf, Span, Stored};
 use super::state::{Hot, Inherited, State};
 use super::{SLACK_PAGES, Spool, is_full};
+use crate::decode::{Row, Sample};
 use crate::delivery::{Delivery, Rows};
 use crate::last::Last;
 use crate::{BadInput, Notice};
@@ -67,12 +71,12 @@ pub(crate) struct Old {
 }
 
 /// Of a backlog, the rows that are before both of these are old.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Cut {
     time_ms: u64,
     row: u64,
-    /// So are those before this one that a lost spool may have had.
-    inherited: u64,
+    /// So are those of these that a lost spool may have had.
+    inherited: Range<u64>,
 }
 
 impl Default for Pace {
@@ -150,13 +154,13 @@ impl Spool {
         }
         let now = (self.pace.clock)();
         let all = queue.waiting() + self.pace.to_come;
-        let inherited = self.end_of_inherited(next, self.pace.is_rising && self.pace.to_come > 0);
+        let inherited = self.inherited_rows(next, self.pace.to_come > 0, self.pace.is_rising);
         let is_short = all <= self.spare(next, now) && next.hot.later.count() == 0;
-        let is_inherited = inherited > next.hot.queue.unnumbered.start || next.hot.inherited.all_ms.is_some();
-        let cut = (!is_short || is_inherited).then(|| self.cut(next, now, inherited));
+        let is_inherited = !inherited.is_empty() || next.hot.inherited.all_ms.is_some();
+        let cut = (!is_short || is_inherited).then(|| self.cut(next, now, inherited.clone()));
         loop {
             let wanted = limit.map_or(PACKED_MAX, |it| it.saturating_sub(next.hot.queue.numbered_count()));
-            let live = cut.map_or(wanted, |cut| self.set_back(next, cut, wanted));
+            let live = cut.as_ref().map_or(wanted, |cut| self.set_back(next, cut, wanted));
             let count = self.number(next, live, limit);
             if count > 0 {
                 next.hot.later.has_gap = false;
@@ -166,8 +170,11 @@ impl Spool {
                 break;
             }
         }
+        if inherited.end == u64::MAX && next.hot.queue.unnumbered.start > inherited.start {
+            next.hot.inherited.all_ms = next.hot.inherited.last_ms;
+        }
         if self.pace.has_rested && next.hot.queue.unnumbered.is_empty() {
-            next.hot.inherited.all_ms = None;
+            (next.hot.inherited.all_ms, next.hot.inherited.since_ms) = (None, 0);
         }
     }
 
@@ -191,16 +198,17 @@ impl Spool {
 
     /// If the backlog is more than can pass at once, half of the credit goes to its latest dates. A quarter goes to its
     /// last rows, whatever their dates, since the logger's clock may have been reset.
-    fn cut(&self, state: &State, now: Moment, inherited: u64) -> Cut {
+    fn cut(&self, state: &State, now: Moment, inherited: Range<u64>) -> Cut {
         let (queue, pace) = (&state.hot.queue, &self.pace);
         let most = pace.cost.map_or(u64::MAX, |cost| state.hot.credit.most(cost, now));
         let (numbered, newer) = (queue.numbered_count(), if pace.is_rising { pace.to_come } else { 0 });
         if queue.waiting() + newer <= most {
             return Cut { inherited, ..Cut::default() };
         }
-        let live = state
-            .rows_within(&self.mirror, queue.unnumbered.start.max(inherited)..queue.unnumbered.end)
-            .filter_map(|(_, row)| row);
+        let Range { start, end } = queue.unnumbered;
+        let own = [start..inherited.start.min(end), inherited.end.max(start)..end];
+        let live =
+            own.into_iter().flat_map(|rows| state.rows_within(&self.mirror, rows)).filter_map(|(_, row)| row);
         let mut dates = Vec::from_iter(live.filter(|row| !row.is_import()).filter_map(|row| row.date()));
         if numbered + dates.len() as u64 + newer <= most {
             return Cut { inherited, ..Cut::default() };
@@ -221,18 +229,18 @@ impl Spool {
     }
 
     /// Sets back the old rows that are next, and tells how many live ones follow, up to those that are `wanted`.
-    fn set_back(&self, next: &mut State, cut: Cut, wanted: u64) -> u64 {
+    fn set_back(&self, next: &mut State, cut: &Cut, wanted: u64) -> u64 {
         let (before, mut live) = (next.clone(), 0);
         for (at, row) in before.rows_within(&self.mirror, before.hot.queue.unnumbered.clone()) {
             let Hot { queue, later, first_steps, inherited, may_be_logged, .. } = &mut next.hot;
             let is_import = row.as_ref().is_some_and(Stored::is_import);
             let date = row.as_ref().and_then(Stored::date);
             let is_early = date.is_some_and(|date| date < cut.time_ms);
-            let is_inherited = date.is_some() && date <= inherited.last_ms;
+            let is_inherited = date >= Some(inherited.since_ms) && date <= inherited.last_ms;
             // The rules lack nothing by these.
-            let is_no_news = is_import || is_inherited && at < cut.inherited;
+            let is_no_news = is_import || is_inherited && cut.inherited.contains(&at);
             let is_old = is_no_news
-                || date.is_some() && date <= inherited.all_ms
+                || date >= Some(inherited.since_ms) && date <= inherited.all_ms
                 || at < cut.row && is_early && !first_steps.contains(&at)
                 || at < cut.row && later.has_gap && live == 0 && row == Some(Stored::GAP);
             if is_old && live > 0 || live >= wanted {
@@ -355,15 +363,27 @@ impl Spool {
         };
         let (first, lost) =
             (self.state.hot.queue.unnumbered.end, if page.is_empty() { end - rows.start } else { 0 });
-        let mut at = rows.start + lost;
+        let (mut at, corrections) = (rows.start + lost, self.live_rows_behind(rows.start, &page));
         for Stored(row) in page.into_iter().take((end - rows.start) as usize) {
             let before = next.hot.queue.unnumbered.end;
             if before - first >= self.pace.window || self.spare(next, now) == 0 {
                 break;
             }
             let time_ms = row.sample.time_ms;
-            if !row.sample.measurements.is_empty() {
-                next.push_import(row);
+            // The last value for a date counts, so a correction that has gone ahead follows it once more.
+            let later = corrections
+                .get(&time_ms)
+                .filter(|_| row.is_dated)
+                .into_iter()
+                .flatten()
+                .filter(|it| it.0 > at);
+            let later = BTreeMap::from_iter(later.map(|(_, value)| (value.kind, *value)));
+            let measurements =
+                Vec::from_iter(row.sample.measurements.iter().filter_map(|it| later.get(&it.kind).copied()));
+            for row in [row, Row::new(Sample { time_ms, measurements }, true)] {
+                if !row.sample.measurements.is_empty() {
+                    next.push_import(row);
+                }
             }
             let count = next.hot.queue.unnumbered.end - before;
             self.pace.cost.inspect(|&cost| next.hot.credit.spend_old(count, time_ms, cost, now));
@@ -379,12 +399,33 @@ impl Spool {
         Some(lost)
     }
 
+    /// For the dates of this page, the values of the rows from `first` on that were not set back, each with its row.
+    fn live_rows_behind(&self, first: u64, page: &[Stored]) -> BTreeMap<u64, Vec<(u64, Measurement)>> {
+        let dates = page.iter().filter_map(Stored::date).filter(|&it| Occasion::can_be_corrected(it));
+        let (state, mut found) = (&self.state, BTreeMap::from_iter(dates.map(|it| (it, Vec::new()))));
+        let has_any = |leaf: &&Leaf| {
+            leaf.rows.end > first
+                && leaf.dated.is_some_and(|it| found.range(it.first..=it.last).next().is_some())
+        };
+        let pages = Vec::from_iter(state.cold.leaves.iter().filter(has_any).map(|leaf| leaf.rows.clone()));
+        let pages =
+            pages.into_iter().chain(std::iter::once(state.tail_start()..state.hot.queue.unnumbered.end));
+        for (at, row) in pages.flat_map(|rows| state.rows_within(&self.mirror, rows)) {
+            if let Some(row) = row.filter(|it| !it.is_import() && !state.hot.later.has(&(at..at + 1)))
+                && let Some(values) = row.date().and_then(|date| found.get_mut(&date))
+            {
+                values.extend(row.0.sample.measurements.into_iter().map(|it| (at, it)));
+            }
+        }
+        found
+    }
+
     /// Takes the log's last entry at a start, if the spool has not signed it.
     pub(super) fn note_foreign(&mut self, last: Option<&Last>, is_new: bool) {
         let (credit, now) = (&mut self.state.hot.credit, (self.pace.clock)());
         if let Some(Last { read_ms, dropped_ms, .. }) = last {
-            let last_ms = read_ms.filter(|&date| date <= now.date_ms() + PRESENT_MS).or(Some(u64::MAX));
-            self.state.hot.inherited = Inherited { last_ms, all_ms: *dropped_ms };
+            let last_ms = read_ms.or(Some(u64::MAX));
+            self.state.hot.inherited = Inherited { last_ms, all_ms: *dropped_ms, since_ms: 0 };
         }
         match (last, self.pace.cost) {
             (Some(last), Some(cost)) => credit.meet(&last.entry, is_new, cost, now),

@@ -73,8 +73,10 @@ impl Rain {
         let (time_ms, period_ms) = (row.sample.time_ms, terms.period_ms_of(&row));
         // The decoder remembers only the last few frames, so an older row may be a repeat all the same.
         let is_new = std::mem::take(&mut row.is_new_frame) && self.last_ms <= Some(time_ms);
+        // No overlap of downloads explains a row that comes twice in one, so it may be a second tip.
+        let is_twin = known.last_wet.take().is_some_and(|last| row.is_dated && last == row.sample);
         if let Some(period_ms) = period_ms.filter(|_| !terms.is_counter && has_rain(&row) && !is_new)
-            && self.is_further(&row, known, period_ms)
+            && (is_twin || self.is_further(&row, known, period_ms))
         {
             let rain = Vec::from_iter(row.sample.measurements.extract_if(.., |it| it.kind == Kind::RAIN));
             // It is a repeat that has got a new time, or true rain that no sum may lack.
@@ -93,6 +95,9 @@ impl Rain {
             let is_after_hole = period_ms.is_some_and(|it| self.is_after_hole(&row, known, it));
             let verdict = known.admit(row.clone());
             let new = verdict.new_values();
+            let is_wet =
+                |it: &&Row| it.sample.measurements.iter().any(|it| it.kind == Kind::RAIN && it.value != 0);
+            known.last_wet = new.filter(is_wet).map(|_| row.sample.clone());
             has_hole = is_after_hole && new.is_some_and(has_rain);
             judged.has_gap |= self.needs_gap(Ok(&row), new, terms.holds_lost);
             judged

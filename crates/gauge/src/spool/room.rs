@@ -22,10 +22,23 @@ impl Spool {
     pub(super) fn make_room(&mut self) -> io::Result<bool> {
         let mut next = self.state.clone();
         next.limit_spare_pages(0);
-        if next == self.committed && !dated::forget_earliest(&mut next, &self.mirror) {
+        if next != self.committed {
+            return self.commit(next, 0).map(|()| true);
+        } else if !dated::forget_earliest(&mut next, &self.mirror) {
             return Ok(self.mirror.neighbours.make_room(self.state.hot.later.count() < LAG_MAX.0));
         }
-        self.commit(next, 0).map(|()| true)
+        self.commit(next, 0).or_else(|error| self.forget_page_after(error)).map(|()| true)
+    }
+
+    /// Pages whose dates overlap are forgotten in part, and the rest of their rows may need more pages than are free.
+    fn forget_page_after(&mut self, error: io::Error) -> io::Result<()> {
+        let mut next = self.state.clone();
+        next.limit_spare_pages(0);
+        if is_full(&error) && dated::forget_page(&mut next, &self.mirror) {
+            self.commit(next, 0)
+        } else {
+            Err(error)
+        }
     }
 
     /// Forgets half of its logged rows, and gives their room back to the disk. It tells about how many pages that were.
@@ -81,7 +94,7 @@ impl Spool {
     fn forget_and_shrink(&mut self) -> io::Result<u32> {
         let half = dated::remembered(&self.state).count().div_ceil(2).min(GIVEN_PAGES_MAX);
         // The free pages of a full disk may take only a small change of the index.
-        self.forget(half).or_else(|error| if is_full(&error) { self.forget(1) } else { Err(error) })?;
+        self.forget(half).or_else(|error| self.forget_page_after(error))?;
         // The first commit moves the rows down, and the second the index.
         for _ in 0..2 {
             let end = self.mirror.used() + SLACK_PAGES;

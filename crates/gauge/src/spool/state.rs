@@ -137,6 +137,8 @@ pub(super) struct Inherited {
     pub(super) last_ms: Option<u64>,
     /// Until the input first comes to rest, all its rows up to this date may be logged, wherever they stand.
     pub(super) all_ms: Option<u64>,
+    /// But not those before this one, which may be a reset clock's.
+    pub(super) since_ms: u64,
 }
 
 /// What is noted of [rows whose dates would mislead](super::misdated).

@@ -116,9 +116,11 @@ impl Spool {
     /// Accounts for each row and each loss of a message.
     fn take_rows(&self, next: &mut State, rows: &Rows, known: &mut Known, batch: &mut Batch) {
         let (scene, newest) = (Scene::of(rows, batch.now_ms), batch.newest);
-        // A file that is read again may begin with forgotten rows. One that ends in such a row may have a reset clock.
-        let mut unsure = None;
+        // A file that is read again may begin with forgotten rows. One that ends in such a row may have a reset clock, and so
+        // may one that has it between others.
+        let (mut unsure, mut stray, mut has_others) = (None, None, false);
         next.hot.doubt.enter(rows);
+        known.last_wet = None;
         for item in rows.with_losses() {
             // A gap among old records would put the present in doubt, so none is held against the rain before it.
             let rain = if rows.are_imported { &mut Rain::default() } else { &mut next.hot.rain };
@@ -141,7 +143,15 @@ impl Spool {
                 Err(_) => {}
             }
             let (Ok(row), Some(verdict)) = (item, judged.verdict) else { continue };
-            next.hot.doubt.note_row(matches!(verdict, Verdict::New(_)) && !rows.are_imported, &scene);
+            if !rows.are_imported {
+                next.hot.doubt.note_row(row, &verdict, &scene);
+                if matches!(verdict, Verdict::Unsure(_)) {
+                    stray = stray.or(has_others.then_some(&row.sample));
+                } else {
+                    has_others = true;
+                    stray.take().into_iter().for_each(|it| self.doubt_forgotten(next, it, &scene, batch));
+                }
+            }
             match verdict {
                 // An import raises no alert, so nothing is gained by signing it in doubt.
                 Verdict::New(Row { sample, doubt: Some(why), .. }) if rows.are_imported => {
@@ -158,15 +168,19 @@ impl Spool {
             }
         }
         if let Some(row) = unsure.filter(|_| rows.to_come == 0) {
-            let refusal = Refusal::of(None, false, &[row.to_string().as_bytes()]);
-            self.doubt(next, refusal, Some(row.time_ms), &scene, batch);
+            self.doubt_forgotten(next, row, &scene, batch);
         }
         if !rows.are_imported {
-            if next.hot.doubt.ends_in_new_line(rows, &scene) && next.end_in_gap(&self.mirror) {
+            if next.hot.doubt.may_lack_newest(rows, &scene) && next.end_in_gap(&self.mirror) {
                 batch.notices.push(MAY_HIDE_FLOOD);
             }
             next.hot.doubt.pass(rows, &scene, batch.newest != newest);
         }
+    }
+
+    fn doubt_forgotten(&self, next: &mut State, row: &Sample, scene: &Scene, batch: &mut Batch) {
+        let refusal = Refusal::of(None, false, &[row.to_string().as_bytes()]);
+        self.doubt(next, refusal, Some(row.time_ms), scene, batch);
     }
 
     /// Signs a gap for something that is refused, unless the log has one that stands for it.

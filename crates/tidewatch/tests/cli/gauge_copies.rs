@@ -140,7 +140,8 @@ fn a_new_spool_logs_only_those_rows_of_its_file_that_the_log_lacks() {
     };
     assert_eq!(give(&mut (0..20_000).filter(|&second| second != 77)), 19_999);
     std::fs::remove_dir_all(site.path("spool")).expect("a spool");
-    assert_eq!(give(&mut (0..20_002)), 3);
+    // One line is of the gap for that row.
+    assert_eq!(give(&mut (0..20_002)), 4);
     assert_eq!(give(&mut (1..20_003)), 1);
 }
 

@@ -69,9 +69,15 @@ fn known_issue_a_counters_undeclared_failure_code_leaves_no_gap_if_a_later_total
 }
 
 #[test]
+fn two_equal_tips_of_one_time_leave_one_gap_however_often_they_are_downloaded() {
+    let first = "time,rain @1,0.2 @1,0.2 @1,0.2 @2,0 @2,0";
+    assert_eq!(stored("", &[first, &format!("{first} @3,3"), "@3,3 @4,4"]), "0.2 gap 0 3 4");
+}
+
+#[test]
 #[should_panic(expected = "a tip is lost unseen")]
-fn known_issue_two_equal_tips_of_one_time_both_count_or_leave_a_gap() {
-    assert_ne!(stored("", &["time,rain @1,0.2 @1,0.2"]), "0.2", "a tip is lost unseen");
+fn known_issue_two_equal_tips_of_one_time_that_come_apart_both_count_or_leave_a_gap() {
+    assert_ne!(stored("", &["time,rain @1,0.2", "@1,0.2"]), "0.2", "a tip is lost unseen");
 }
 
 #[test]
@@ -193,20 +199,13 @@ fn downloaded(texts: &[&str]) -> String {
 }
 
 #[test]
-fn a_bad_line_that_equals_one_of_another_download_has_a_gap_unless_all_end_in_it() {
+fn a_bad_line_that_equals_one_of_another_download_has_a_gap_though_all_end_in_it() {
     assert_eq!(downloaded(&["@1,1\nERR 12\n", "@2,2\n", "@3,3\nERR 12\n"]), "1 gap 2 3 gap");
     assert_eq!(downloaded(&["@1,1\n", "@2,2\nERR 12\n", "@3,3\nERR 12\n"]), "1 2 gap 3 gap");
-    assert_eq!(downloaded(&["@1,1\nEND 9\n", "@2,2\nEND 9\n", "@3,3\nEND 9\n"]), "1 gap 2 3");
+    assert_eq!(downloaded(&["@1,1\nEND 9\n", "@2,2\nEND 9\n", "@3,3\nEND 9\n"]), "1 gap 2 gap 3 gap");
     let beside_a_footer =
         ["@1,1\nEND 9\n", "@2,2\nERR 12\nEND 9\n", "@3,3\nERR 12\nEND 9\n", "@4,4\nEND 9\n"];
-    assert_eq!(downloaded(&beside_a_footer), "1 gap 2 gap 3 gap 4");
-}
-
-#[test]
-#[should_panic(expected = "the second line passes for a footer")]
-fn known_issue_a_bad_line_that_has_ended_every_download_has_a_gap() {
-    let stored = downloaded(&["@1,1\nERR 12\n", "@2,2\nERR 12\n"]);
-    assert_eq!(stored, "1 gap 2 gap", "the second line passes for a footer");
+    assert_eq!(downloaded(&beside_a_footer), "1 gap 2 gap 3 gap 4 gap");
 }
 
 #[test]
@@ -223,28 +222,62 @@ fn a_line_that_passes_for_a_header_or_has_no_digit_leaves_a_gap_and_a_prompt_doe
     }
 }
 
-#[test]
-fn a_footer_that_one_download_lacks_counts_again_and_one_that_two_lack_does_not() {
-    let ending = |cut: &[usize]| {
-        let end = |nth| if cut.contains(&nth) { "" } else { "END 9\n" };
-        let texts = Vec::from_iter((1..=8).map(|nth| format!("@{nth},{nth}\n{}", end(nth))));
-        downloaded(&Vec::from_iter(texts.iter().map(String::as_str)))
-    };
-    assert_eq!(ending(&[2]), "1 gap 2 3 gap 4 gap 5 gap 6 7 8");
-    assert_eq!(ending(&[2, 4]), "1 gap 2 3 gap 4 5 gap 6 gap 7 gap 8 gap");
+/// What a rain gauge stores of three downloads that move on by a row, and have two before it.
+fn rain_between(title: &str, footer: &str, is_newest_first: bool, declared: &str) -> String {
+    let mut rig = Rig::new();
+    rig.declaration = format!("columns = 'time,rain'\nrain.period = '1m'\n{declared}").parse().unwrap();
+    for last in 3..=5 {
+        let mut rows =
+            Vec::from_iter((last - 2..=last).map(|nth| format!("{},{nth}\n", 1_700_000_000 + 60 * nth)));
+        if is_newest_first {
+            rows.reverse();
+        }
+        rig.write("rows", &format!("{title}{}{footer}", rows.concat()));
+        rig.read(false);
+    }
+    rig.heights().replace("rain=", "")
 }
 
 #[test]
-fn a_title_or_a_footer_of_words_costs_a_rain_gauge_no_gap_after_the_first_download() {
-    for (title, footer, expected) in
-        [("Mill Weir\n", "", "gap 1 gap 2 3"), ("", "END OF FILE\n", "1 gap 2 3")]
-    {
-        let mut rig = Rig::new();
-        rig.declaration = "columns = 'time,rain'\nrain.period = '1m'".parse().unwrap();
-        for nth in 1..=3 {
-            rig.write("rows", &format!("{title}{},{nth}\n{footer}", 1_700_000_000 + 60 * nth));
-            rig.read(false);
+fn a_title_or_a_footer_leaves_gaps_only_beside_the_newest_row_and_until_it_is_declared() {
+    assert!(rain_between("Mill Weir\n", "", false, "").ends_with("3 gap 4 5"));
+    assert_eq!(rain_between("", "END OF FILE\n", true, ""), "3 2 1 gap 4 5");
+    assert_eq!(rain_between("", "END OF FILE\n", false, ""), "1 2 3 gap 4 gap 5 gap");
+    assert_eq!(rain_between("", "END OF FILE\n", false, "ignore = 'END'"), "1 2 3 4 5");
+    assert_eq!(rain_between("Mill Weir\n", "", true, "ignore = 'Mill'"), "3 2 1 4 5");
+}
+
+#[test]
+fn a_known_bad_line_beside_the_newest_row_has_a_gap_in_either_order() {
+    assert_eq!(downloaded(&["@1,1\nERR 12\n", "@1,1\nERR 12\n", "@2,2\nERR 12\n"]), "1 gap 2 gap");
+    assert_eq!(downloaded(&["@1,1\nERR 12\n", "@2,2\n", "@2,2\nERR 12\n"]), "1 gap 2 gap");
+    assert_eq!(downloaded(&["ERR 12\n", "@2,2\n", "ERR 12\n"]), "gap 2 gap");
+    assert_eq!(downloaded(&["@1,1\n", "ERR 12\n@1,1\n", "@2,2\n", "ERR 12\n@3,3\n@2,2\n"]), "1 gap 2 3 gap");
+}
+
+/// Downloads are the last few records of a logger that fails now and then, always with the same line.
+#[test]
+fn the_log_ends_in_a_gap_whenever_the_loggers_last_record_is_bad() {
+    for seed in 0..200 {
+        let (mut rig, mut random) = (Rig::new(), StdRng::seed_from_u64(seed));
+        let (width, mut records, mut last) = (random.random_range(1..7), Vec::new(), String::new());
+        rig.declaration = "columns = 'time,level'".parse().unwrap();
+        for _ in 0..12 {
+            for _ in 0..random.random_range(0..3) {
+                let row = format!("{},1\n", 1_700_000_000 + records.len());
+                records.push(if random.random_bool(0.4) { "ERR 12\n".into() } else { row });
+            }
+            let mut lines = records[records.len().saturating_sub(width)..].to_vec();
+            if seed % 2 == 0 {
+                lines.reverse();
+            }
+            rig.write("rows", &lines.concat());
+            rig.read(seed % 4 < 2);
+            last = rig.stored().pop().unwrap_or(last);
+            assert!(
+                records.last().is_none_or(|it| it != "ERR 12\n") || last == "gap",
+                "seed {seed}: {records:?}"
+            );
         }
-        assert_eq!(rig.heights().replace("rain=", ""), expected);
     }
 }

@@ -289,3 +289,23 @@ fn an_import_that_is_larger_than_the_disk_leaves_room_for_live_rows() {
     assert!((0..).step_by(100).take_while(fits).count() > 100);
     take(&mut spool, 900_000..903_000, true).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "the live row waits")]
+fn known_issue_the_live_row_of_a_file_that_is_larger_than_the_disk_waits_for_no_old_one() {
+    let mut world = World::new(3_600, false);
+    world.disk.set_capacity(Some(256 << 10));
+    let now_ms = world.now();
+    for to_come in (0..300).rev().map(|reads| 100 * reads) {
+        let dated = |back: u64| {
+            Row::new(Sample { time_ms: now_ms + 1 - 2_000 * back, ..row(1, 1, true).sample }, true)
+        };
+        let mut read = message((to_come..to_come + 100).rev().map(dated));
+        (read.rows.are_of_file, read.rows.to_come) = (true, to_come);
+        let read = [Delivery::Message(read)];
+        while world.spool.take(&read).is_err() {
+            world.tick();
+            assert!(world.now() <= now_ms + 3_000, "the live row waits");
+        }
+    }
+}

@@ -2,6 +2,7 @@
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tidewatch_proof::{Entry, Payload};
 
 use super::*;
 
@@ -53,7 +54,7 @@ fn a_row_from_a_forgotten_time_is_set_aside_and_one_wrong_date_widens_that_by_no
     spool.flush().unwrap();
     let mut spool = forgetful(&disk, 100, 5_000);
     give(&mut spool, message([50, 200, 5_099, 6_000, 900_000].map(|second| row(second, 1, true)))).unwrap();
-    assert_eq!(drain(&mut spool), [50, 6_000]);
+    assert_eq!(restores::settled(&mut spool), ["5002=50", "5003..=5003", "5004=6000", "5005..=5005"]);
     assert_eq!(read(&disk, skipped::FILE), b"time=2020-09-13T12:30:00.000Z,kind0=200\n");
 }
 
@@ -124,14 +125,150 @@ fn known_issue_a_new_level_with_the_date_and_value_of_an_old_one_is_logged_or_le
     assert!(spool.counts().waiting > 0, "the new level passes for the old one");
 }
 
+/// Gives a file with the rows of these seconds, of which any at second 5 is a flood's, and tells whether that takes a gap.
+fn has_gap_for(spool: &mut Spool, seconds: &[i32]) -> bool {
+    let mut file = message(seconds.iter().map(|&second| row(second, 1, true)));
+    let floods = file.rows.rows.iter_mut().map(|row| &mut row.sample.measurements[0].value);
+    floods.filter(|value| **value == 5).for_each(|value| *value = 9_000);
+    (file.rows.are_of_file, file.rows.begins_file, file.rows.ends_input) = (true, true, true);
+    give(spool, file).unwrap();
+    restores::settled(spool).iter().any(|it| it.contains(".."))
+}
+
+#[test]
+fn a_new_row_of_a_forgotten_time_has_one_gap_if_it_stands_between_others_or_is_all_that_is_new() {
+    for file in [&[5, 4_999][..], &[4, 5, 6, 4_999], &[4, 6, 4_999, 5, 5_001]] {
+        let mut spool = forgetful(&MemoryDisk::new(), 0, 5_000);
+        assert!(!has_gap_for(&mut spool, &[4, 6, 4_999, 5_000]));
+        assert!(!has_gap_for(&mut spool, &[4, 6, 4_999, 5_000]));
+        assert!(has_gap_for(&mut spool, file), "{file:?}");
+        assert!(!has_gap_for(&mut spool, &[file, &[5_002]].concat()), "{file:?}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "it is lost with no gap")]
-fn known_issue_a_new_row_of_a_forgotten_time_in_the_middle_of_a_file_is_logged_or_leaves_a_gap() {
+fn known_issue_a_new_row_of_a_forgotten_time_in_a_sorted_file_with_other_new_rows_leaves_a_gap() {
     let mut spool = forgetful(&MemoryDisk::new(), 0, 5_000);
-    let mut flood = row(5, 1, true);
-    flood.sample.measurements[0].value = 9_000;
-    let mut file = message([flood, row(4_999, 1, true)]);
+    assert!(has_gap_for(&mut spool, &[4, 5, 6, 4_999, 5_000]), "it is lost with no gap");
+}
+
+/// What a copy that has the seconds 101 and 102 signs of a file, if the log has those up to 105.
+fn signed_by_a_copy(seconds: impl IntoIterator<Item = i32>) -> String {
+    copy_after(seconds.into_iter().map(|it| row(it, 1, true))).1
+}
+
+fn copy_after(rows: impl IntoIterator<Item = Row>) -> (Spool, String) {
+    let mut spool = open(&MemoryDisk::new());
+    take(&mut spool, 101..103, true).unwrap();
+    drain(&mut spool);
+    let readings =
+        Vec::from_iter((1..=5).map(|nth| spool.state.reading(nth, row(100 + nth as i32, 1, true).sample)));
+    let last = Entry::new(&Payload::Reading(readings[4].clone()), [0; 64]).unwrap();
+    assert!(spool.meet_log(Some(&last.into())).unwrap());
+    let (mut file, mut logged) = (message(rows), Logged::default());
     file.rows.are_of_file = true;
     give(&mut spool, file).unwrap();
-    assert!(spool.counts().waiting > 0, "it is lost with no gap");
+    readings.iter().for_each(|it| logged.add(it));
+    spool.pass_over(&logged).unwrap();
+    let mut signed = Vec::new();
+    while let Some(held) = spool.hand_out(1, false).unwrap().pop() {
+        spool.settle(&held);
+        signed.push(match held {
+            Held::Reading { sample, .. } if sample.measurements.len() > 1 => "import".into(),
+            Held::Reading { sample, .. } => sample.measurements[0].value.to_string(),
+            _ => "gap".into(),
+        });
+    }
+    (spool, signed.join(" "))
+}
+
+#[test]
+fn an_old_copy_signs_the_rows_of_a_reset_clock_as_readings_or_else_behind_a_gap() {
+    assert_eq!(signed_by_a_copy((101..=105).chain([7, 8])), "7 8");
+    assert_eq!(signed_by_a_copy((101..=105).chain([7, 8]).rev()), "8 7");
+    assert_eq!(signed_by_a_copy((101..=106).chain([7]).rev()), "7 106");
+    assert_eq!(signed_by_a_copy([7, 8].into_iter().chain(101..=105)), "gap import import");
+    assert_eq!(signed_by_a_copy([7, 8].into_iter().chain(101..=105).rev()), "gap import import");
+    assert_eq!(signed_by_a_copy((101..=106).rev()), "106");
+}
+
+#[test]
+fn an_old_copy_imports_a_correction_and_no_run_of_rows_under_another_offset() {
+    let shifted = |first: i32| {
+        copy_after((101..=106).map(|second| {
+            let mut row = row(second, 1, true);
+            row.sample.measurements[0].value += if second >= first { 100 } else { 0 };
+            row
+        }))
+    };
+    assert_eq!(shifted(105).1, "206 gap import");
+    let (spool, signed) = shifted(103);
+    assert_eq!(signed, "206 gap");
+    assert!(matches!(spool.notices.last(), Some(Notice::Skipped { why: BadInput::LoggedOtherwise, .. })));
+    assert!(spool.mirror.disk().open(skipped::FILE).unwrap().is_some());
+}
+
+#[test]
+fn a_correction_stays_the_last_value_of_its_date_though_the_first_was_set_back() {
+    for is_imported in [false, true] {
+        let mut spool = open(&MemoryDisk::new());
+        let mut old = message((0..1_000).map(|second| row(second, 1, true)));
+        old.rows.are_imported = true;
+        give(&mut spool, old).unwrap();
+        for value in [7_000, 8_000] {
+            let mut correction = message([row(700, 1, true)]);
+            (correction.rows.rows[0].sample.measurements[0].value, correction.rows.are_imported) =
+                (value, is_imported);
+            give(&mut spool, correction).unwrap();
+        }
+        let mut values = Vec::new();
+        while let Some(held) = spool.hand_out(1, false).unwrap().pop() {
+            spool.settle(&held);
+            let Held::Reading { sample, .. } = held else { panic!("{held:?}") };
+            values.push(sample.measurements[0].value);
+        }
+        assert!(values.iter().copied().filter(|&it| it < 1_000).eq(0..1_000));
+        values.retain(|&it| it == 700 || it >= 1_000);
+        assert_eq!(values, if is_imported { &[700, 7_000, 8_000][..] } else { &[7_000, 8_000, 700, 8_000] });
+    }
+}
+
+#[test]
+fn a_new_spool_signs_no_row_again_under_a_fast_clock_or_where_each_kind_has_its_own_lines() {
+    let ahead = (crate::now_ms() / 1_000 - 1_600_000_000) as i32 + 3_600;
+    for (first, has_blocks, is_newest_first, batch) in
+        (0..16).map(|it| ([1_000, ahead][it & 1], it & 2 > 0, it & 4 > 0, [7, 99][it >> 3]))
+    {
+        let (mut spool, mut logged) = (try_open(&MemoryDisk::new()).unwrap(), Logged::default());
+        let of = |second, kind| {
+            let mut row = row(second, 1, true);
+            row.sample.measurements[0].kind = Kind(kind);
+            row
+        };
+        let mut rows = Vec::from_iter(
+            [20, 21].into_iter().flat_map(|kind| (first..=first + 20).map(move |it| of(it, kind))),
+        );
+        if !has_blocks {
+            rows.sort_by_key(|it| it.sample.time_ms);
+        }
+        let old = rows.iter().filter(|it| it.sample.measurements[0].value < first + 20);
+        let old = Vec::from_iter(old.map(|it| spool.state.reading(40, it.sample.clone())));
+        old.iter().for_each(|it| logged.add(it));
+        spool
+            .meet_log(Some(&Entry::new(&Payload::Reading(old[39].clone()), [0; 64]).unwrap().into()))
+            .unwrap();
+        if is_newest_first {
+            rows.reverse();
+        }
+        for (read, nth) in rows.chunks(batch).zip(1..) {
+            let mut read = message(read.to_vec());
+            (read.rows.are_of_file, read.rows.to_come) =
+                (true, rows.len().saturating_sub(batch * nth) as u64);
+            give(&mut spool, read).unwrap();
+        }
+        spool.pass_over(&logged).unwrap();
+        assert_eq!(drain(&mut spool), [first + 20; 2], "{first} {has_blocks} {is_newest_first} {batch}");
+        assert_eq!(spool.counts().old.rows, 0);
+    }
 }

@@ -73,7 +73,7 @@ fn a_lost_row_of_unknown_number_is_set_aside_if_it_comes_again() {
     spool.state.hot.given = given::Given::default();
     assert_eq!(spool.go_back(2).unwrap(), 0);
     take(&mut spool, 1..6, true).unwrap();
-    assert_eq!(settled(&mut spool), ["3..=4", "5=5"]);
+    assert_eq!(settled(&mut spool), ["3..=4", "5..=5", "6=5", "7..=7"]);
     let skipped = String::from_utf8(read(&disk, skipped::FILE)).unwrap();
     assert_eq!(Vec::from_iter(skipped.lines().map(|line| &line[line.len() - 2..])), ["=3", "=4"]);
 }
