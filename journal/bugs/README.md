@@ -547,6 +547,15 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A title or a footer left a gap in every download](bug-titles-and-footers-leave-gaps-for-good.md)
 - [A new spool imported a correction of the last reading with no gap](bug-correction-of-the-last-reading-is-only-imported.md)
 - [Firmware could fill a small spool while a reading waited for the archives](bug-firmware-fills-a-small-spool-while-it-waits.md)
+- [An old copy of a spool imported a present flood with no gap](bug-old-copy-imports-a-present-flood.md)
+- [A new spool signed its file again under a fast clock, a line for each kind or an earlier offset](bug-lost-spool-misses-its-rows-in-the-log.md)
+- [A bad line that had come before hid a second flood](bug-known-bad-line-hides-a-second-flood.md)
+- [A value that was set back replaced its own correction](bug-old-value-replaces-its-correction.md)
+- [An import under other fields was held to no station](bug-import-under-other-fields.md)
+- [Up to two hours of local times were skipped each autumn](bug-repeated-hour-is-skipped.md)
+- [Compressed files, and files that a link had passed, were lost with no gap](bug-unread-files-leave-no-gap.md)
+- [Two equal tips of one time counted once, with no gap](bug-equal-tips-count-once.md)
+- [A full spool could not forget, and stopped with nothing waiting](bug-full-spool-cannot-forget.md)
 - [A flood's unreadable row left no gap in three ways](bug-unreadable-flood-leaves-no-gap.md)
 - [Four kinds of honest input had needless gaps](bug-honest-rows-are-doubted.md)
 - [Ids were taken for places, in a roster that did not list its sites in order](bug-ids-were-taken-for-places.md)

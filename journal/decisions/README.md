@@ -76,6 +76,7 @@ These replace many of the entries under [Bugs](../bugs/README.md).
 | [old-rows-give-way](old-rows-give-way.md) | How do live rows go ahead of imports and backlogs? |
 | [one-budget-for-a-disk](one-budget-for-a-disk.md) | How do spools share a disk, and what becomes of an absent gauge's messages? |
 | [one-doubt-for-every-refusal](one-doubt-for-every-refusal.md) | What follows a row that a gauge refuses, and for how long? |
+| [what-a-gauge-cannot-tell](what-a-gauge-cannot-tell.md) | Why do some of the gauge's known issues stay open? |
 | [one-fingerprint-for-an-instrument](one-fingerprint-for-an-instrument.md) | How does a gauge know that it still reads the same instrument? |
 | [one-memory-for-each-gauge](one-memory-for-each-gauge.md) | How does a rule judge each of 4,000 gauges as it would one? |
 | [unsure-statements](unsure-statements.md) | What does a suspension still do if it may be late, the clocks are set back, or one key ends it? |
