@@ -638,3 +638,5 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A renamed rule's alert never ended](bug-a-renamed-rules-alert-never-ended.md)
 - [A new flood passed for a copy of an old one, and a calm reading for an alert](bug-a-flood-passed-for-a-forgotten-one.md)
 - [An import that root ran left `skipped` to root](bug-roots-import-locks-a-gauge-out.md)
+- [Agreed floods in backlogs were lost behind ripples, or behind an alert that stood](bug-agreed-floods-were-still-missed.md)
+- [A forged level was only unverified offline after an edit](bug-a-forged-level-was-only-unverified.md)

@@ -27,3 +27,16 @@ But what a thief gains is only the time that was left. So a suspension of over a
 
 No design can bound when an approval takes effect. Whatever entry makes it count, be that the approval, a confirmation or a later mark, can be ordered just before the quorum goes, and is sealed when it returns.
 A bound on when it was *saved* needs the mark that dates it, which light followers and books lack. To make a version void after a leap would as often undo a threshold that was lowered in time. Doubt for the changed rules would be safe, but only followers that saw the leap would have it. We built none of these.
+
+## What it cost
+
+The oracle ran 10,000 new worlds from each of the seeds 31,000,000 and 47,000,000, before and after these changes and that for clocks in a backlog.
+
+| | Before | After |
+|---|--:|--:|
+| Calm answers that are `clear`, of 9,381,167 | 8,910,763, or 94.99% | The same |
+| Worlds with `clear` or an all-clear in a flood | 0 | 0 |
+| Floods with no alert, of 34,283 | 0 | 0 |
+| Worlds with a false alert | 7 | 6 |
+
+The last row shows no gain, since the model had to change: it allows an alert in a suspension that an outage of an hour followed within a minute of work. Its calm worlds have no suspensions and no missing rows, so they cannot show the cost of either change. It has one gauge, and so no agreements.

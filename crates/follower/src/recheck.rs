@@ -212,6 +212,23 @@ impl<'a> Case<'a> {
         (is_whole && is_agreement).then(|| self.draft(alert).description)
     }
 
+    /// Whether it has this rule's words on latest values, with other figures than its receipts. Any version of the rule that has
+    /// those words would give the receipts' figures.
+    pub fn misstates_its_readings(&self) -> bool {
+        let claim = &self.received.claim;
+        let of_one = || {
+            let reading = self.tipping.entry.readings().nth(claim.at.row.into())?;
+            let gauges = vec![(reading.sensor, self.rule.figure(self.rule.measured(&reading)?))];
+            let (clears, updates, evidence) = (claim.clears.clone(), Vec::new(), Vec::new());
+            let alert = Alert { gauge: None, at: claim.at, clears, updates, gauges, evidence, from: None };
+            let is_of_one = self.rule.agree.is_none() || !claim.clears.is_empty();
+            (self.rule.take == Take::Latest && is_of_one).then(|| self.draft(alert).description)
+        };
+        let words = |text: &str| String::from_iter(text.split(['(', ')']).step_by(2));
+        let derived = self.described_by_receipts().or_else(of_one);
+        derived.is_some_and(|it| it != claim.description && words(&it) == words(&claim.description))
+    }
+
     /// The run that it is compared with.
     fn run(&self, from: u64) -> (String, u64) {
         (self.rule.name.clone(), self.received.claim.from().unwrap_or(from))

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{Book, LogTime, Payload, Roster, SensorId};
 
-use crate::agreement::Agreement;
+use crate::agreement::{Agreement, Floods};
 use crate::alert::RAISED_MAX;
 use crate::doubt::Doubt;
 use crate::gauge::{Gauge, Shown};
@@ -20,7 +20,7 @@ use crate::{Alert, Millionths, Moment, Record, Rule, Standing, Take, Vote};
 /// The most readings that an alert cites.
 pub const EVIDENCE_MAX: usize = 128;
 /// The second steps whenever a snapshot's fields change, which a test notices.
-const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 19);
+const SNAPSHOT_KIND: (u32, u32) = (crate::VERSION, 20);
 
 /// The three states of a gate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -668,24 +668,31 @@ impl Watch {
         let stands = self.known.raised.get(&gauge).is_some_and(|all| all.contains(&at));
         // An all-clear that waits is void if the gauges agreed before its date, and is due first if they agreed after it.
         let is_after_end = self.known.ending.get(&gauge).map(|it| it.at.time_ms < at.time_ms);
-        let mut earlier = BTreeMap::new();
-        if gauge.is_none()
-            && surplus.is_none()
-            && is_after_end.unwrap_or(!self.known.raised.contains_key(&gauge))
-        {
-            let fallen = self.known.agreement.high_with(sensor, date(at.time_ms)).into_iter();
-            earlier.extend(
-                fallen.filter(|(id, _)| !self.known.high.contains_key(id)).map(|(id, it)| (id, it.clone())),
-            );
+        let (agreement, mut floods) = (&mut self.known.agreement, Floods::new());
+        if gauge.is_none() && surplus.is_none() && is_after_end != Some(false) {
+            floods = agreement.high_with(sensor, date(at.time_ms));
+            floods.retain(|id, _| !self.known.high.contains_key(id));
         }
-        let has_agreed =
-            !earlier.is_empty() && Some(self.known.high.len() + earlier.len()) >= self.rule.agree;
-        if stands || !(is_new && surplus == Some(0) || is_untold || has_agreed) {
+        let has_agreed = !floods.is_empty() && Some(self.known.high.len() + floods.len()) >= self.rule.agree;
+        // While an alert stands, a backlog may have more of its flood, or a further one.
+        let is_told = is_after_end.is_none()
+            && self.known.raised.contains_key(&gauge)
+            && (Some(floods.len()) >= self.rule.agree
+                || agreement.is_told(sensor, date(at.time_ms), &floods));
+        let is_news = !stands && (is_new && surplus == Some(0) || is_untold || has_agreed && !is_told);
+        let is_void = gauge.is_none() && self.rule.take != Take::Silence && is_after_end == Some(false);
+        if !is_news || is_void {
+            if has_agreed || surplus.is_some() {
+                agreement.join(sensor, &floods);
+            }
+            if is_news {
+                self.known.ending.remove(&gauge);
+            }
             return Vec::new();
         }
-        if gauge.is_none() && self.rule.take != Take::Silence && is_after_end == Some(false) {
-            self.known.ending.remove(&gauge);
-            return Vec::new();
+        let earlier = agreement.votes(&floods);
+        if gauge.is_none() {
+            agreement.tell(self.known.high.keys(), &floods);
         }
         let ended = self.known.ending.remove(&gauge).map(|it| self.end(it));
         let raised = self.known.raised.entry(gauge).or_default();

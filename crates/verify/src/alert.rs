@@ -121,8 +121,9 @@ impl Sources<'_> {
         self.evidence.iter().filter_map(replay).collect()
     }
 
-    /// Whether evidence proves that the last of these `versions` gave a document with this one's identifier.
-    pub(crate) fn show_taken(
+    /// Whether no later version than these can have given a document: it misstates its own receipts, or evidence proves that the
+    /// last of them gave one with its identifier.
+    pub(crate) fn rule_out_later(
         &self,
         alert: &Alert,
         roster: &Roster,
@@ -133,7 +134,8 @@ impl Sources<'_> {
         let case = parts.and_then(|((_, rules), it)| Case::new(roster, rules, &alert.received, it).ok());
         case.is_some_and(|case| {
             let all = self.replays(case, book, versions);
-            all.iter().any(|(it, start)| it.is_conclusive(&case, *start) && it.has_taken(&case))
+            case.misstates_its_readings()
+                || all.iter().any(|(it, start)| it.is_conclusive(&case, *start) && it.has_taken(&case))
         })
     }
 }

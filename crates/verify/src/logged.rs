@@ -105,7 +105,7 @@ async fn judge(
     // Only a file can have had a rule that the log then lacked.
     let is_belied = !matches!(refusal?.downcast_ref()?, Mismatch::NoRule(_) | Mismatch::OtherVersion);
     let book = book_at(roster, entries, index).ok().filter(|_| is_belied && begun > 0)?;
-    Some(sources.show_taken(alert, roster, &book, &versions[..begun]))
+    Some(sources.rule_out_later(alert, roster, &book, &versions[..begun]))
 }
 
 /// For an all-clear whose rule has another name in the last of these versions, the place of the last that had its own.

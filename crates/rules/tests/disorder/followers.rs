@@ -111,5 +111,5 @@ fn the_layout_of_a_snapshot_is_as_it_was() {
         }
     }
     let digest = snapshots.iter().fold(0u64, |sum, byte| sum.wrapping_mul(31).wrapping_add(u64::from(*byte)));
-    assert_eq!(digest, 12_880_238_373_158_851_020);
+    assert_eq!(digest, 14_384_539_404_608_241_404);
 }

@@ -236,7 +236,7 @@ fn a_forgery_is_false_where_the_rules_or_the_evidence_prove_that_and_no_true_doc
         ("--offline night.json true.xml read-back.xml", 0, ""),
         ("figure.xml", 1, "(9.5 m)"),
         ("words.xml", 1, "Open the gate"),
-        ("--offline night.json figure.xml", 3, "(9.5 m)"),
+        ("--offline night.json figure.xml", 1, "(9.5 m)"),
         ("--offline night.json words.xml", 3, "Open the gate"),
         ("--offline --rules next.toml night.json figure.xml", 1, "from the evidence"),
         ("other.xml", 3, "no rule called"),
@@ -304,21 +304,35 @@ fn a_name_means_its_present_gauge_and_a_number_never_means_two() {
     assert!(site.fail("roster revoke 2", "").contains("+2 for the first, or +1 for the second"));
 }
 
-#[test]
-#[should_panic(expected = "the forgery is not called false")]
-fn known_issue_a_figure_that_is_forged_after_an_edit_is_false_offline() {
+/// What `verify --offline` says of an alert from after an edit, and of a forgery with another figure.
+fn verdicts_after_an_edit(keys: &str) -> [Option<i32>; 2] {
     let site = staffed();
-    let rule = |above| {
-        format!("gauges = {{ gauge-0 = 0, gauge-1 = 1 }}; agree = 2; kind = 'level'; above = {above}")
-    };
-    adopt(&site, &rule(4));
-    adopt(&site, &rule(3));
+    for above in [4, 3] {
+        adopt(
+            &site,
+            &format!("gauges = {{ gauge-0 = 0, gauge-1 = 1 }}; kind = 'level'; above = {above}; {keys}"),
+        );
+    }
     let _follower = follow(&site, "gate", "--logged-rules");
     (0..2).for_each(|gauge| _ = site.submit(gauge, "level=3.5"));
     let alert = site.read(&format!("gate/{}", documents(&site, "gate", 1)[0]));
     site.run("evidence r --out night.json", "");
-    site.write("forged.xml", &alert.replace("(3.5 m)", "(9.5 m)"));
-    let code = site.output("verify --offline night.json forged.xml", "").status.code();
-    assert_ne!(code, Some(0), "the forgery is verified");
-    assert_eq!(code, Some(1), "the forgery is not called false");
+    [alert.clone(), alert.replace("(3.5 m)", "(9.5 m)")].map(|xml| {
+        site.write("alert.xml", &xml);
+        site.output("verify --offline night.json alert.xml", "").status.code()
+    })
+}
+
+#[test]
+fn a_level_that_is_forged_after_an_edit_is_false_offline() {
+    assert_eq!(["agree = 2", ""].map(verdicts_after_an_edit), [[Some(0), Some(1)]; 2]);
+}
+
+/// A later version that the evidence lacks might have read more of its window, or less.
+#[test]
+#[should_panic(expected = "the forgery is not called false")]
+fn known_issue_a_sum_that_is_forged_after_an_edit_is_false_offline() {
+    let [true_one, forgery] = verdicts_after_an_edit("take = 'sum'; window = '1h'");
+    assert!(true_one == Some(0) && forgery != Some(0), "{true_one:?} and {forgery:?}");
+    assert_eq!(forgery, Some(1), "the forgery is not called false");
 }
