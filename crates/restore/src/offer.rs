@@ -1,7 +1,6 @@
 //! What one node has left. All of it proves itself, so no offer is trusted.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::{Context, anyhow};
@@ -14,7 +13,7 @@ use tidewatch_protocol::epoch::Disk;
 use tidewatch_protocol::{Log, PIECE_ENTRIES, Recovered};
 use tidewatch_store::{FolderDisk, Store};
 
-use crate::changes::{after, in_folder};
+use crate::changes::Held;
 use crate::date::now;
 use crate::folder::{self, Note};
 
@@ -56,9 +55,9 @@ impl Offer {
         let Some(disk) = disk else { return Ok(empty) };
 
         let (mut store, records) = folder::open(node, disk)?;
-        let (mut changes, data) = (in_folder(&mut store)?, || node.config.data.display().to_string());
-        let roster = Arc::new(after(&node.roster, &changes).with_context(data)?);
-        let records = folder::replay(&mut store, &roster, records).with_context(data)?;
+        let data = || node.config.data.display().to_string();
+        let Held { mut changes, roster, records } =
+            Held::replay(&mut store, &node.roster, &records).with_context(data)?;
         let (size, end, recent) = (store.frontier().size(), sealed_end(&store), recent(&store));
         changes.extend(unsaved_change(store, &roster).with_context(data)?);
         Ok(Self { changes, size, end, recent, records, ..empty })

@@ -12,8 +12,7 @@ use tidewatch_proof::{Entry, NodeId, Prefix, Roster, Seal};
 use tidewatch_protocol::{PIECE_ENTRIES, Recovered, logged_size};
 use tidewatch_store::{FolderDisk, Inspection, OpenError, Owner, Store};
 
-use crate::changes::{after, in_folder};
-use crate::folder;
+use crate::changes::{Held, in_folder};
 
 /// A data folder that is read with no node running.
 pub struct StoppedNode {
@@ -40,7 +39,7 @@ impl StoppedNode {
             Recovered::Sound(records) => {
                 let logged = logged_size(&records);
                 if logged > store.reader().size() {
-                    folder::replay(&mut store, &Arc::new(after(&roster, &changes)?), records)?;
+                    Held::replay(&mut store, &roster, &records)?;
                 }
                 logged <= store.reader().size()
             }
