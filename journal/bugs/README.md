@@ -572,6 +572,8 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Memory grew with each change of the roster](bug-memory-grew-with-each-change-of-the-roster.md)
 - [The allocator kept freed blocks, and a test of memory failed by chance](bug-allocator-kept-freed-blocks.md)
 - [The lists of all gauges took several times the memory of their text](bug-lists-of-gauges-took-memory.md)
+- [One rotten bit in a change left a journal out of a restore](bug-rotten-change-emptied-an-offer.md)
+- [Alerts after a restore took the identifiers of lost ones](bug-restore-reused-identifiers.md)
 - [A message that passed for a header left a gate clear](bug-message-passes-for-a-header.md)
 - [Gauges behind one Modbus gateway starved each other](bug-modbus-gauges-starve-at-one-gateway.md)
 - [A name meant the wrong gauge](bug-name-looked-up-in-a-stale-roster.md)

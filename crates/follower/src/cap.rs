@@ -534,11 +534,20 @@ pub(crate) fn identifier(roster: &Roster, rule: &Rule, at: Moment, is_alert: boo
         0 => String::new(),
         turn => format!("{AGAIN}{turn}"),
     };
-    format!("tidewatch-{}-{index}-{}{suffix}", hex::encode(&roster.params().network[..4]), rule.name)
+    let (network, restore) = (hex::encode(&roster.params().network[..4]), restore_before(roster, at.index));
+    format!("tidewatch-{network}-{index}-{}{restore}{suffix}", rule.name)
+}
+
+/// A restore gives out the indices of lost entries again, so the identifiers after it name it.
+fn restore_before(roster: &Roster, index: u64) -> String {
+    match roster.restored_before(index) {
+        0 => String::new(),
+        date => format!(".restored{date}"),
+    }
 }
 
 impl<'a> Identifier<'a> {
-    /// Reads one of this valley.
+    /// Reads one of this valley, and not of a log that it has lost.
     pub fn parse(roster: &Roster, text: &'a str) -> Option<Self> {
         let own = text.strip_prefix(&format!("tidewatch-{}-", hex::encode(&roster.params().network[..4])))?;
         let (place, rule) = split_turn(own).0.split_once('-')?;
@@ -549,7 +558,11 @@ impl<'a> Identifier<'a> {
             None => place_in(text).map(|(index, row)| Tipped::At(index, row)),
         };
         let silent = rule.strip_suffix(".silent");
-        Some(Self { rule: silent.unwrap_or(rule), is_silence: silent.is_some(), tipped: tipped? })
+        let rule = match (tipped?, silent.unwrap_or(rule)) {
+            (Tipped::At(index, _), rule) => rule.strip_suffix(&restore_before(roster, index))?,
+            (Tipped::NotSaved(_), rule) => rule,
+        };
+        Some(Self { rule, is_silence: silent.is_some(), tipped: tipped? })
     }
 }
 

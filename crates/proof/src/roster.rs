@@ -226,6 +226,11 @@ impl Roster {
         earlier.take_while(|ended| is_below(params(ended + 1))).last().unwrap_or(epoch)
     }
 
+    /// The [date](Params::restored_at) of the last restore before the entry at this index, or 0.
+    pub fn restored_before(&self, index: u64) -> u32 {
+        self.past.epoch_at(index).map_or(self.params, |it| it.params).restored_at
+    }
+
     /// The first epoch that a restore with no date has ended. A closing mark names its round's authors, and a restore's has none.
     pub fn undated_restore(&self) -> Option<u32> {
         let is_one = |Transition { closing, text }: &Transition| {

@@ -4,7 +4,10 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::Value;
+use tidewatch_follower::cap::Identifier;
 use tidewatch_node::free_addresses;
+use tidewatch_proof::Roster;
+use tidewatch_restore::Offer;
 
 use crate::archives::load;
 use crate::changes::{enact, pilot};
@@ -223,4 +226,74 @@ fn an_archive_of_a_first_try_at_a_restore_goes_on_after_a_second_from_a_longer_o
         assert!(site.path(&format!("{name}/lost")).exists());
     }
     site.run("audit north east west --node 0", "");
+}
+
+#[test]
+fn an_alert_at_the_index_of_one_that_a_restore_has_lost_has_another_identifier() {
+    let mut guided = Guided::new(pilot());
+    guided.site.write("high.toml", "sender = 'a@b'\n[[rule]]\nname = 'high'\nkind = 'level'\nabove = 3\n");
+    guided.site.submit(1, "level=1");
+    guided.site.run("archive copy --once north", "");
+    let identifiers = |site: &Site, gauge, folder: &str| {
+        let _follower = site.spawn(&format!("follow --rules high.toml --from 0 --alerts {folder}"));
+        let index = site.submit(gauge, "level=4")["index"].as_u64().expect("an index");
+        let files = || fs::read_dir(site.path(folder)).into_iter().flatten().flatten();
+        let names =
+            || files().filter_map(|it| Some(it.file_name().to_str()?.strip_suffix(".xml")?.to_owned()));
+        (index, eventually(|| format!("an alert in {folder}"), || names().next()))
+    };
+    let (lost_index, lost) = identifiers(&guided.site, 2, "before");
+    assert!(lost.ends_with(&format!("-{lost_index}-high")), "{lost}");
+
+    guided.site.nodes.fill_with(|| None);
+    guided.restore();
+    let site = &guided.site;
+    let (index, new) = identifiers(site, 3, "after");
+    let at_its_index = lost.replace(&format!("-{lost_index}-"), &format!("-{index}-"));
+    assert_ne!(new, at_its_index);
+    site.run(&format!("verify --rules high.toml after/{new}.xml"), "");
+    let roster = Roster::load(&site.path("roster.toml")).expect("a sound roster");
+    assert_eq!(Identifier::parse(&roster, &new).map(|it| it.rule), Some("high"));
+    assert!(Identifier::parse(&roster, &at_its_index).is_none());
+}
+
+/// Node 3 is killed with readings that only its journal has, and one bit rots in its copy of a change. Returns their receipts.
+fn rot_a_change_below_a_journal(site: &mut Site) -> Vec<Value> {
+    site.write("old.toml", &site.read("roster.toml"));
+    enact(site, "set-gauge 5 --name culvert");
+    let index = site.submit(1, "level=1")["index"].as_u64().expect("an index");
+    site.wait_for_status(3, |node| node.status.log_size > index);
+    site.node(3).stop();
+    site.start_node(3);
+    site.wait_until_serving();
+    site.nodes[2] = None;
+    let receipts = Vec::from_iter((0..5).map(|_| site.submit(1, "level=2")));
+    let last = receipts[4]["index"].as_u64().expect("an index");
+    site.wait_for_status(3, |node| node.status.log_size > last);
+    site.nodes.fill_with(|| None);
+    let path = site.path("node-3/data/change.00000001");
+    let mut bytes = fs::read(&path).expect("the node has saved it");
+    bytes[200] ^= 1;
+    fs::write(path, bytes).expect("it is ours");
+    receipts
+}
+
+#[test]
+fn a_change_that_has_rotted_in_a_folder_costs_its_offer_nothing() {
+    let mut site = pilot();
+    let receipts = rot_a_change_below_a_journal(&mut site);
+    let config = site.read("node-3/node.toml");
+    let offer_under = |roster: &str| {
+        let line = config.lines().find(|line| line.starts_with("roster =")).expect("it names one");
+        site.write("node-3/node.toml", &config.replace(line, &format!("roster = '../{roster}'")));
+        site.output("restore offer --config node-3/node.toml", "")
+    };
+    let refusal = String::from_utf8(offer_under("old.toml").stderr).expect("text");
+    assert!(refusal.contains("Give it the newest roster"), "{refusal}");
+
+    fs::write(site.path("offer"), offer_under("roster.toml").stdout).expect("it is ours");
+    let offered = Offer::load(&site.path("offer")).expect("a sound offer").describe();
+    let size: u64 = offered.split(' ').next().and_then(|it| it.parse().ok()).expect("a size");
+    // The last round's seal need not have been synced.
+    assert!(Some(size) > receipts[3]["index"].as_u64(), "{offered}");
 }
