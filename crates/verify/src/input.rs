@@ -41,13 +41,13 @@ impl Input {
     /// Checks the text of a file, and fails if it is false.
     pub(crate) fn load(
         name: String,
-        text: String,
+        text: &str,
         roster: &Roster,
         currency: Currency,
     ) -> anyhow::Result<Self> {
         let load = || {
             if evidence::is_evidence(text.as_bytes()) {
-                let proved = evidence::verify(&text, roster)?;
+                let proved = evidence::verify(text, roster)?;
                 let seals = || proved.evidence.receipts().map(|it| &it.seal);
                 let (doubts, maybe_lost) = (
                     Doubts::of(seals(), &proved.roster),
@@ -62,10 +62,10 @@ impl Input {
                 });
             }
             let is_xml = text.trim_start().starts_with('<');
-            if is_xml && let not_saved @ Some(_) = crate::not_saved::verdict(&name, &text, roster)? {
+            if is_xml && let not_saved @ Some(_) = crate::not_saved::verdict(&name, text, roster)? {
                 return Ok(Self { name: name.clone(), not_saved, ..Self::default() });
             }
-            let alert = is_xml.then(|| Alert::parse(&name, &text)).transpose()?;
+            let alert = is_xml.then(|| Alert::parse(&name, text)).transpose()?;
             let (proofs, logged) = match &alert {
                 Some(Alert { received, .. }) => (
                     received.receipts.iter().map(|it| Proof::Bare(it.clone().into())).collect(),
@@ -79,7 +79,7 @@ impl Input {
                         )
                         .collect(),
                 ),
-                None => (parse_proofs(&text)?, Vec::new()),
+                None => (parse_proofs(text)?, Vec::new()),
             };
             ensure!(alert.is_some() || !proofs.is_empty(), "there is no receipt to verify");
             // One that cannot be judged must not hide a false one behind it.

@@ -1,6 +1,6 @@
 //! Holding files against the valley's present log.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -34,21 +34,26 @@ impl<C: Fn(Arc<Roster>) -> anyhow::Result<Reader>> Verifier<C> {
     ///
     /// Evidence brings the changes of the roster along, so the other files are judged by the latest that any leads to.
     pub fn load(&mut self, paths: &[Option<&Path>]) -> anyhow::Result<Vec<Input>> {
-        let (mut inputs, mut others) = (BTreeMap::new(), Vec::new());
+        let (mut inputs, mut files) = (BTreeMap::new(), Vec::new());
         for (place, path) in paths.iter().copied().enumerate() {
             let (name, text) = (name_of(path), read(path).with_context(|| name_of(path))?);
             if is_evidence(text.as_bytes()) {
-                inputs.insert(place, Input::load(name, text, &self.roster, self.currency)?);
-            } else {
-                others.push((place, name, text));
+                inputs.insert(place, Input::load(name.clone(), &text, &self.roster, self.currency)?);
             }
+            files.push((place, name, text));
         }
         let rosters = inputs.values().map(|it| it.roster_or(&self.roster));
-        if let Some(latest) = rosters.max_by_key(|it| it.params().epoch) {
-            self.roster = latest;
-        }
-        for (place, name, text) in others {
-            inputs.insert(place, Input::load(name, text, &self.roster, self.currency)?);
+        let latest = rosters.reduce(|latest, other| if other.outranks(&latest) { other } else { latest });
+        self.roster = latest.unwrap_or(self.roster.clone());
+        // A restore or a change that only other evidence has may void this.
+        inputs.retain(|_, it| {
+            let own = it.roster_or(&self.roster);
+            self.roster.follows_from(&own) && own.params().restored_at == self.roster.params().restored_at
+        });
+        for (place, name, text) in files {
+            if let Entry::Vacant(entry) = inputs.entry(place) {
+                entry.insert(Input::load(name, &text, &self.roster, self.currency)?);
+            }
         }
         Ok(inputs.into_values().collect())
     }
