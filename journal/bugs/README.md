@@ -574,6 +574,10 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [The lists of all gauges took several times the memory of their text](bug-lists-of-gauges-took-memory.md)
 - [One rotten bit in a change left a journal out of a restore](bug-rotten-change-emptied-an-offer.md)
 - [Alerts after a restore took the identifiers of lost ones](bug-restore-reused-identifiers.md)
+- [`verify` preferred a lost log's evidence](bug-verify-preferred-lost-evidence.md)
+- [`restore seal` took an earlier restore's votes for done](bug-seal-took-earlier-votes.md)
+- [A second offer in an empty folder lost its note](bug-second-offer-lost-its-note.md)
+- [`accept-move` passed a copy without its changes of the roster](bug-moved-folder-lacked-its-changes.md)
 - [A message that passed for a header left a gate clear](bug-message-passes-for-a-header.md)
 - [Gauges behind one Modbus gateway starved each other](bug-modbus-gauges-starve-at-one-gateway.md)
 - [A name meant the wrong gauge](bug-name-looked-up-in-a-stale-roster.md)

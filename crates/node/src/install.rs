@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{
-    ArchiveRecord, Authority, Holder, NodePublic, NodeRecord, Roster, RosterFile, SensorRecord, redact,
-    secret_file,
+    ArchiveRecord, Authority, Holder, NodePublic, NodeRecord, Roster, RosterFile, SensorRecord, epoch_of,
+    redact, secret_file,
 };
 use tidewatch_store::{FolderDisk, Inspection, Owner, Store};
 
@@ -148,6 +148,9 @@ pub fn is_unused(node: &Node) -> Result<bool> {
     Ok(node.config.data.is_dir() && Stamps::is_unused(node).map_err(Error::file(&node.config.data))?)
 }
 
+const COPY_AGAIN: &str =
+    "Keep the old folder, and copy the whole of it again. If that is damaged too, let its node mend it first";
+
 /// Declares that the node's data folder is the one that it last ran on. Without this, a copy counts as a lost journal.
 pub fn accept_move(node: &Node) -> Result<()> {
     let data = &node.config.data;
@@ -157,6 +160,13 @@ pub fn accept_move(node: &Node) -> Result<()> {
     let disk = node.disk()?;
     check_copy(node).map_err(Error::file(data))?;
     let (mut store, recovered) = Store::open(disk, node.owner()).map_err(Error::file(data))?;
+    let known = store.transitions().map_err(Error::file(data))?.len().max(node.roster.transitions().count());
+    if store.reader().seal().is_some_and(|it| epoch_of(it.head.round) as usize > known + 1) {
+        return Err(Error::file(data)(format!(
+            "it lacks a sound copy of change {}. {COPY_AGAIN}",
+            known + 1
+        )));
+    }
     Stamps::read(node, &store)
         .and_then(|it| it.accept_move(&mut store, &recovered))
         .map_err(Error::file(data))
@@ -164,11 +174,13 @@ pub fn accept_move(node: &Node) -> Result<()> {
 
 /// Reads the whole log, since the operator is about to delete the folder that it was copied from.
 fn check_copy(node: &Node) -> std::result::Result<(), String> {
-    let advice = "Keep the old folder, and copy the whole of it again. If that is damaged too, let its node mend it first";
     let disk = FolderDisk::read_only(&node.config.data).map_err(|why| why.to_string())?;
-    let mut log = Inspection::open(disk, &node.roster.params()).map_err(|why| format!("{why}. {advice}"))?;
+    let mut log =
+        Inspection::open(disk, &node.roster.params()).map_err(|why| format!("{why}. {COPY_AGAIN}"))?;
     match log.find_map(|piece| piece.err()) {
-        Some(lacked) => Err(format!("its log is cut short or damaged at index {}. {advice}", lacked.start)),
+        Some(lacked) => {
+            Err(format!("its log is cut short or damaged at index {}. {COPY_AGAIN}", lacked.start))
+        }
         None => Ok(()),
     }
 }

@@ -63,7 +63,7 @@ impl Note {
     pub(crate) fn lock(node: &Node) -> anyhow::Result<(FolderDisk, Option<Self>)> {
         let (note, is_new) = (Self::read(node)?, Self::path(node) == Self::beside(node));
         let disk = node.disk()?;
-        note.iter().filter(|_| is_new).try_for_each(|note| note.write_to(&Self::within(node)))?;
+        note.iter().filter(|_| is_new).try_for_each(|note| note.write_within(node))?;
         // There is seldom one.
         _ = fs::remove_file(Self::beside(node));
         Ok((disk, note))
@@ -86,6 +86,11 @@ impl Note {
 
     pub(crate) fn write(&self, node: &Node) -> anyhow::Result<()> {
         self.write_to(&Self::path(node))
+    }
+
+    /// For a folder in which a store is about to be opened, so that it will not be blank.
+    pub(crate) fn write_within(&self, node: &Node) -> anyhow::Result<()> {
+        self.write_to(&Self::within(node))
     }
 
     fn write_to(&self, path: &Path) -> anyhow::Result<()> {

@@ -13,6 +13,7 @@ mod date;
 mod end;
 mod fill;
 mod folder;
+mod held;
 mod migrate;
 mod notice;
 mod offer;

@@ -13,9 +13,9 @@ use tidewatch_protocol::epoch::Disk;
 use tidewatch_protocol::{Log, PIECE_ENTRIES, Recovered};
 use tidewatch_store::{FolderDisk, Store};
 
-use crate::changes::Held;
 use crate::date::now;
 use crate::folder::{self, Note};
+use crate::held::Held;
 
 const PREFIX: &str = "tidewatch-offer-3 ";
 /// An offer has about so much of its log's end. That spans what an archive or another disk usually lacks.
@@ -49,7 +49,7 @@ impl Offer {
     pub fn of(node: &Node, disk: Option<FolderDisk>) -> anyhow::Result<Self> {
         let mut note = Note::read(node)?.unwrap_or_default();
         let nonce = *note.nonce.get_or_insert_with(rand::random);
-        note.write(node)?;
+        if disk.is_some() { note.write_within(node) } else { note.write(node) }?;
         let (network, key) = (node.roster.params().network, node.secret.public().key);
         let empty = Self { network, key, nonce, made_at: now(), ..Self::default() };
         let Some(disk) = disk else { return Ok(empty) };

@@ -12,7 +12,8 @@ use tidewatch_proof::{Entry, NodeId, Prefix, Roster, Seal};
 use tidewatch_protocol::{PIECE_ENTRIES, Recovered, logged_size};
 use tidewatch_store::{FolderDisk, Inspection, OpenError, Owner, Store};
 
-use crate::changes::{Held, in_folder};
+use crate::changes::in_folder;
+use crate::held::Held;
 
 /// A data folder that is read with no node running.
 pub struct StoppedNode {

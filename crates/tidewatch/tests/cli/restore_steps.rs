@@ -295,3 +295,29 @@ fn an_offer_from_before_the_last_restore_stands_for_no_disk() {
     assert!(site.fail(&format!("{propose} offer-3.txt"), "").contains("offer-3.txt was made at"));
     assert!(site.run(&propose, "").contains("There is no offer from node 3"));
 }
+
+#[test]
+fn the_votes_of_an_earlier_restore_seal_no_later_one() {
+    let (mut site, saved) = voted();
+    let seal = format!("restore seal{}", outputs(&site, "node"));
+    site.run(&seal, "");
+    site.shell("rm change.toml; cp roster.toml nodes.toml");
+    site.start_all();
+    check_everywhere(&site, &[saved]);
+
+    site.nodes.fill_with(|| None);
+    site.shell("rm -r node-[01]/data");
+    site.run("restore propose", "");
+    assert!(site.fail(&seal, "").contains("for an earlier restore"));
+}
+
+#[test]
+fn a_second_offer_holds_though_an_empty_folder_was_made_after_the_first() {
+    let (site, _) = crippled(pilot());
+    assert!(step(&site, "offer", 0, ""));
+    site.shell("mkdir node-0/data");
+    assert!((0..4).all(|node| step(&site, "offer", node, "")));
+    site.run(&format!("restore propose{}", outputs(&site, "offer")), "");
+    site.run(SIGN, "");
+    site.run("restore node -c node-0/node.toml", "");
+}

@@ -297,3 +297,40 @@ fn a_change_that_has_rotted_in_a_folder_costs_its_offer_nothing() {
     // The last round's seal need not have been synced.
     assert!(Some(size) > receipts[3]["index"].as_u64(), "{offered}");
 }
+
+#[test]
+fn a_moved_folder_that_lacks_a_change_which_its_roster_lacks_too_is_refused() {
+    let mut site = pilot();
+    rot_a_change_below_a_journal(&mut site);
+    let refusal = site.fail("accept-move --config node-3/node.toml", "");
+    assert!(refusal.contains("lacks a sound copy of change 1"), "{refusal}");
+}
+
+#[test]
+fn evidence_that_has_a_restore_voids_the_lost_logs_beside_it() {
+    let mut guided = Guided::new(pilot());
+    let keep = |site: &Site, name: &str| {
+        site.write(&format!("{name}.receipt"), &site.submit(1, "level=2").to_string());
+        site.run(&format!("evidence 1 --out {name}.json"), "");
+    };
+    let site = &guided.site;
+    site.write("first.toml", &site.read("roster.toml"));
+    site.submit(1, "level=1");
+    site.run("archive copy --once north", "");
+    keep(site, "lost");
+    ["culvert", "ford"].iter().for_each(|name| _ = enact(site, &format!("set-gauge 5 --name {name}")));
+    keep(site, "lost-later");
+    restore_by_the_archives_roster(&mut guided);
+    keep(&guided.site, "true");
+
+    let verify =
+        |files: &str| guided.site.output(&format!("verify --offline --roster first.toml {files}"), "");
+    assert_eq!(verify("true.json").status.code(), Some(0));
+    for lost in ["lost.json", "lost-later.json"] {
+        for files in [format!("true.json {lost}"), format!("{lost} true.json")] {
+            let output = verify(&format!("{files} true.receipt"));
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert!(output.status.code() == Some(1) && said.contains(lost), "{files}: {said}");
+        }
+    }
+}

@@ -6,12 +6,14 @@ use std::path::PathBuf;
 use anyhow::{Context, anyhow, ensure};
 use tidewatch_archive::Place;
 use tidewatch_node::Node;
-use tidewatch_proof::{Roster, Transition};
+use tidewatch_proof::{ChangeText, Roster, Transition};
 use tidewatch_restore::{Voter, Votes};
 
 use crate::commands::roster::change_file::ChangeFile;
 use crate::commands::roster::copy;
 use crate::output::{say, warn};
+
+const CHANGE: &str = "change.toml";
 
 #[derive(clap::Args)]
 pub(super) struct NodeArgs {
@@ -48,7 +50,7 @@ impl NodeArgs {
                 place => ensure!(archive.replace(place).is_none(), "give a second archive with --also"),
             }
         }
-        copies.extend(copies.is_empty().then(|| "change.toml".into()));
+        copies.extend(copies.is_empty().then(|| CHANGE.into()));
         let (node, mut file) = (Node::load(&self.config)?, ChangeFile::load_all(&copies)?);
         let voter = Voter::new(node, file.text.clone(), &file.end)?;
         let (roster, id, head) = (voter.roster.clone(), voter.id, voter.head);
@@ -74,8 +76,16 @@ impl SealArgs {
                 .map_err(|_| anyhow!("{name} is not what this release's `tidewatch restore node` prints"))?;
             votes.push((name.to_string(), vote));
         }
-        let is_sealed = votes.iter().all(|(_, vote)| roster.transitions().any(|it| it.text == vote.text));
+        let is_sealed = votes.iter().all(|(_, vote)| has(&roster, &vote.text));
         let next = if is_sealed {
+            let open = ChangeFile::load_all(&[CHANGE.into()]).ok().filter(|it| !it.end.is_empty());
+            ensure!(
+                open.is_none_or(|it| has(&roster, &it.text))
+                    && roster.transitions().next_back().is_some_and(|it| it.text == votes[0].1.text),
+                "these votes are for an earlier restore, which the roster has already. Give those that `tidewatch restore node` \
+                 has printed for this one"
+            );
+            warn("The roster has this restore already, and stays as it is.");
             roster
         } else {
             let mut sum = Votes::new(&roster);
@@ -89,4 +99,8 @@ impl SealArgs {
             self.roster.display()
         ))?)
     }
+}
+
+fn has(roster: &Roster, change: &ChangeText) -> bool {
+    roster.transitions().any(|it| it.text == *change)
 }
