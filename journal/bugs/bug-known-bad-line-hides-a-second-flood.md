@@ -14,7 +14,7 @@ A line without a date was known by its bytes, and a list of footers was the exce
 
 The footers are gone. In `spool/last_word.rs`, a known line at a file's top or end begins doubt if the row beside it is the newest that is stored, or if the file has no row. A file that is read again costs nothing, since the log ends in that gap already.
 
-We first planned to guess each file's order, and to remember which rows had had such a line. The newest stored date tells both.
+We first planned to guess each file's order, and to remember which rows had had such a line. The newest stored date tells both. Our first form overlooked that a counter's old totals never reach the spool as rows, so its title stood beside the newest row in each download. A survey on real processes showed that.
 
 A row of a forgotten time is treated alike. It has a gap if it stands between remembered rows, or if the file's forgotten rows have changed and it has brought nothing else.
 

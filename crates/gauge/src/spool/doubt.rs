@@ -98,6 +98,13 @@ impl Doubt {
         }
     }
 
+    /// Takes the date of a counter's row that has come before.
+    pub(super) fn note_old_total(&mut self, time_ms: u64, scene: &Scene) {
+        if scene.is_of_file {
+            self.last_word.note_date(time_ms);
+        }
+    }
+
     /// Takes a refused record and its date, behind rows that are dated up to `stored_ms`. It tells whether that needs a gap.
     pub(super) fn refuse(
         &mut self,

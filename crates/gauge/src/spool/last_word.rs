@@ -41,12 +41,17 @@ impl LastWord {
         self.file.has_line = true;
     }
 
-    pub(super) fn note_row(&mut self, sample: &Sample, verdict: &Verdict) {
-        let (file, time_ms) = (&mut self.file, sample.time_ms);
-        let is_first = file.last_ms.replace(time_ms).is_none();
-        if std::mem::take(&mut file.has_line) && is_first {
-            file.top_ms = Some(time_ms);
+    /// Takes a row of this date, of which the decoder may have kept nothing else.
+    pub(super) fn note_date(&mut self, time_ms: u64) {
+        let is_first = self.file.last_ms.replace(time_ms).is_none();
+        if std::mem::take(&mut self.file.has_line) && is_first {
+            self.file.top_ms = Some(time_ms);
         }
+    }
+
+    pub(super) fn note_row(&mut self, sample: &Sample, verdict: &Verdict) {
+        self.note_date(sample.time_ms);
+        let (file, time_ms) = (&mut self.file, sample.time_ms);
         match verdict {
             Verdict::New(_) => {
                 let latest_ms =
@@ -65,7 +70,8 @@ impl LastWord {
     pub(super) fn may_be_skipped(&mut self, rows: &Rows) -> bool {
         let (file, is_at_rest) = (&mut self.file, rows.to_come == 0);
         let is_on_top = file.top_ms.take() == Some(self.newest_ms[0]);
-        let is_last = file.has_line && file.last_ms.map_or(is_at_rest, |it| self.newest_ms.contains(&it));
+        let is_last = file.has_line
+            && file.last_ms.map_or(is_at_rest, |it| it >= self.newest_ms[0] || it == self.newest_ms[1]);
         file.has_line &= !is_last;
         let is_forgotten = is_at_rest
             && file.forgotten != 0

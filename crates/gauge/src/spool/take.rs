@@ -140,6 +140,9 @@ impl Spool {
                     next.end_in_gap(&self.mirror);
                 }
                 Ok(row) => unsure = matches!(judged.verdict, Some(Verdict::Unsure(_))).then_some(&row.sample),
+                Err(&Lost { what: Missing::Repeat | Missing::Old(_), time_ms: Some(time_ms), .. }) => {
+                    next.hot.doubt.note_old_total(time_ms, &scene)
+                }
                 Err(_) => {}
             }
             let (Ok(row), Some(verdict)) = (item, judged.verdict) else { continue };

@@ -281,3 +281,19 @@ fn the_log_ends_in_a_gap_whenever_the_loggers_last_record_is_bad() {
         }
     }
 }
+
+#[test]
+fn a_counters_old_totals_stand_between_its_title_and_its_newest_row() {
+    let mut rig = Rig::new();
+    rig.declaration = "columns = 'time,rain'\nrain.counter = true".parse().unwrap();
+    let mut download = |last: u32, end: &str| {
+        let rows = String::from_iter((1..=last).map(|nth| format!("@{nth},{nth}\n")));
+        rig.write("rows", &format!("Mill Weir\n{rows}{end}"));
+        rig.read(false);
+        rig.heights()
+    };
+    download(2, "");
+    download(3, "");
+    assert_eq!([4, 5].map(|last| download(last, "")), ["rain=1"; 2]);
+    assert_eq!(download(5, "Mill Weir\n"), "gap");
+}
