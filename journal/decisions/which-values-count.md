@@ -52,3 +52,32 @@ A total of rain is asked of the series, since adding up parts would count a corr
 | The least of each minute | 0.85 to 0.97 s | 1.8 to 2.1 s | 1.02 to 1.08 s |
 
 We first blamed a division and a clone for each entry, and taking those out gained nothing that showed. The cause was that a table's third window read its parts out of order, so readings passed for late ones and were counted again. That had cost only means and sums before, and the benchmark has neither at that step.
+
+## Evidence in place of a guess
+
+A whole second was a guess, and it [hid true crests](../bugs/bug-true-rows-passed-for-corrections.md): 1.1 m for 3.5 with three rows in a second, and 2.5 m for 5.5 under a clock that was set back. We looked for what the log itself shows. These were weighed on paper.
+
+| Evidence of a correction | Why, or why not |
+|---|---|
+| Its number is not next to the first value's | A clock that is set back by two periods signs just that |
+| The next reading skips dates that are logged | A true row that equals an old one is dropped as a copy, and so skips one too. The next reading can lie outside the span, so two spans would disagree |
+| It was logged later than the first | So is each row of a coarse clock, and a backlog logs a correction together with its row |
+| The gauge marks it, or moves a new row by a millisecond | On a pipe or a broker the gauge cannot tell either, and says so in its own notice. It does nothing for what is logged already |
+| **It is an import** | That word is signed, and says that the row is an old record |
+
+So only an import hides a value from a crest, and not if the number before it has the same date, since an imported file can have a coarse clock too. The cost is that a logger's own correction of a spike leaves the crest too high, as in `48088cfe`. That error is on the safe side, `history` names the later value, and an import mends it.
+A mean or a sum must choose, since to count both would double corrected rain. It keeps the last. The rules take successive rows of one date for tips unless the gauge states a period, so there the sum is given as a least one, which is true either way.
+
+## The sum that is known
+
+An empty cell [threw away whole sums](../bugs/bug-whole-sums-were-left-empty.md), and a gap does not name its kind.
+
+| Option | Why, or why not |
+|---|---|
+| A mark in the cell, such as `>=7` | pandas then reads the whole column as text |
+| The sum in its cell, and a flag beside it | A program that knows no flags takes a short sum for a whole one |
+| A parameter that asks for partial sums | By default the user still gets nothing |
+| A second column for every gauge | It changes every table of sums |
+| **A second column for the gauges that need one, filled only where the first is empty** | Sound tables keep their shape. A program that reads a gauge's column gets no short sum, and one that adds all columns counts nothing twice |
+
+A node sends the header with its first window, so that window looks at all of a table's rows for gaps and rejections. Tips are found only in their own window, so in a node's table of over a million cells a later one can be just empty.

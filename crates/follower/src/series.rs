@@ -3,7 +3,8 @@
 //! A row can be corrected or logged again, so only [`Figures`] count. To remember each value would take memory for the
 //! whole span, so only the cells that got a value out of order are counted again, in further passes.
 //!
-//! A sum that lacks a row would be too low, so it is left empty where a gap borders on its step.
+//! A sum that may lack a row must not pass for a whole one. So its cell is empty, and it stands in a further column, which
+//! a gauge has only if it needs one.
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -14,14 +15,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewatch_proof::{
-    Corrections, Entry, Figures, Kind, Occasion, Payload, Reading, Roster, SensorId, SpanClock, TimeSpan,
+    Corrections, Entry, Figure, Figures, Kind, Occasion, Payload, Reading, Roster, SensorId, SpanClock,
+    TimeSpan,
 };
 
 use crate::export::{TIME_MS_MAX, as_cell, gauge_name, timestamp};
 
 /// The most steps times gauges in one table.
 const CELLS_MAX: u64 = 100_000_000;
-/// So many borders of gaps are remembered. A gauge that has further ones gets no sums.
+/// So many borders of gaps are remembered. A gauge that has further ones gets no whole sums.
 const BORDERS_MAX: usize = 200_000;
 
 /// What stands for the values of one step.
@@ -73,6 +75,8 @@ pub struct Series {
     columns: Vec<Option<u32>>,
     /// The columns' names, as the layout has them.
     names: Vec<String>,
+    /// Those of the columns for sums that may lack a row.
+    short_names: Vec<String>,
     /// Each column's period for that kind, if the roster states one.
     periods_ms: Vec<Option<u64>>,
 }
@@ -89,6 +93,8 @@ pub struct Grid {
     is_doubtful: Vec<bool>,
     /// The cells that may lack a row.
     is_short: Vec<bool>,
+    /// The columns that have such a cell. The table's first rows settle that for all, since they bring the header.
+    has_short: Vec<bool>,
     gaps: Gaps,
     recount: Option<Recount>,
 }
@@ -104,6 +110,19 @@ struct Gaps {
     numbers: Vec<(u64, u64)>,
     /// Whether one has come after a reading that may border on it.
     is_late: bool,
+    trails: Vec<Trail>,
+}
+
+/// What a column's latest entries were, as far back as their numbers follow each other. A gap's neighbours may have only
+/// other kinds, and one gap stands for a whole run of losses. So the nearest readings that have the kind border on it too.
+#[derive(Clone, Copy, Default)]
+struct Trail {
+    last: Option<u64>,
+    last_with_kind: Option<u64>,
+    /// Whether no reading has had the kind since a gap.
+    is_open: bool,
+    /// Whether any of the span's readings has had it.
+    has_begun: bool,
 }
 
 /// A further pass, which counts one share of the doubtful cells' values.
@@ -149,7 +168,10 @@ impl Series {
         });
         let period = |id: &SensorId| Some(roster.sensor(*id)?.period(asked.kind)?.as_millis() as u64);
         let periods_ms = asked.sensors.iter().map(period).collect();
-        let series = Self { asked, columns, names, periods_ms };
+        let short =
+            |id: &SensorId| label(&format!("{}_at_least", gauge_name(roster, *id)), *id, asked.layout);
+        let short_names = asked.sensors.iter().map(short).collect();
+        let series = Self { asked, columns, names, short_names, periods_ms };
         match series.rows().saturating_mul(series.width() as u64) {
             0 => Err("name at least one gauge".into()),
             1..=CELLS_MAX => Ok(Arc::new(series)),
@@ -200,10 +222,19 @@ impl Series {
         dates.contains(&time_ms).then(|| (time_ms - dates.start) / self.step_ms())
     }
 
+    fn has_kind(&self, reading: &Reading) -> bool {
+        reading.values().iter().any(|it| it.kind == self.asked.kind)
+    }
+
+    /// Whether officers have rejected a value of its kind in this reading.
+    fn rejects(&self, reading: &Reading) -> bool {
+        let mut own = reading.values().iter().filter(|it| it.kind == self.asked.kind);
+        own.any(|raw| self.asked.corrections.apply(reading.sensor, reading.time_ms, *raw).is_none())
+    }
+
     /// Whether the row before this reading, or the one after it, would have been in the same step.
     fn shares_step(&self, column: usize, reading: &Reading, is_before: bool) -> bool {
-        let has_kind = reading.values().iter().any(|it| it.kind == self.asked.kind);
-        let period_ms = self.periods_ms[column].filter(|_| has_kind).unwrap_or(1);
+        let period_ms = self.periods_ms[column].filter(|_| self.has_kind(reading)).unwrap_or(1);
         let other_ms = match is_before {
             true => reading.time_ms.checked_sub(period_ms),
             false => reading.time_ms.checked_add(period_ms),
@@ -214,15 +245,35 @@ impl Series {
 
 impl Gaps {
     fn take(&mut self, column: usize, from: u64, to: u64) {
-        let (highest, lowest) = self.numbers[column];
-        for (number, follows) in [(from.saturating_sub(1), false), (to.saturating_add(1), true)] {
-            let border = (column as u32, number, follows);
-            if self.borders.len() < BORDERS_MAX {
-                self.is_late |= self.borders.insert(border) && (lowest..=highest).contains(&number);
-            } else if !self.borders.contains(&border) {
-                self.riddled.insert(column);
-            }
+        self.add(column, from.saturating_sub(1), false);
+        self.add(column, to.saturating_add(1), true);
+    }
+
+    fn add(&mut self, column: usize, number: u64, follows: bool) {
+        let ((highest, lowest), border) = (self.numbers[column], (column as u32, number, follows));
+        if self.borders.len() < BORDERS_MAX {
+            self.is_late |= self.borders.insert(border) && (lowest..=highest).contains(&number);
+        } else if !self.borders.contains(&border) {
+            self.riddled.insert(column);
         }
+    }
+
+    /// Takes a gap, or else a reading with whether it has the kind. The span may begin in a run of losses, which only a period shows.
+    fn follow(&mut self, column: usize, [from, to]: [u64; 2], has_kind: Option<bool>, has_period: bool) {
+        let mut trail = self.trails[column];
+        if trail.last.and_then(|it| it.checked_add(1)) != Some(from) {
+            (trail.is_open, trail.last_with_kind) =
+                (has_period && !trail.has_begun && has_kind == Some(false), None);
+        }
+        match has_kind {
+            None => trail.last_with_kind.take().into_iter().for_each(|it| self.add(column, it, false)),
+            Some(true) if trail.is_open => self.add(column, from, true),
+            Some(_) => {}
+        }
+        trail.is_open = has_kind.is_none_or(|has_kind| trail.is_open && !has_kind);
+        trail.last_with_kind = (has_kind == Some(true)).then_some(from).or(trail.last_with_kind);
+        trail.has_begun |= has_kind == Some(true);
+        self.trails[column] = Trail { last: Some(to), ..trail };
     }
 
     /// Takes a reading's number. For each gap that it borders on, it tells whether it follows that.
@@ -246,16 +297,21 @@ impl Grid {
             latest: vec![None; width],
             is_doubtful: vec![false; cells],
             is_short: vec![false; cells],
-            gaps: Gaps { numbers: vec![(0, u64::MAX); width], ..Gaps::default() },
+            has_short: vec![false; width],
+            gaps: Gaps {
+                numbers: vec![(0, u64::MAX); width],
+                trails: vec![Trail::default(); width],
+                ..Gaps::default()
+            },
             recount: None,
         }
     }
 
     /// Other rows of the same series, which need only their own readings, since it has had the gaps.
     pub fn followed_by(self, rows: Range<u64>) -> Self {
-        let Self { series, gaps, figures, counts, .. } = self;
+        let Self { series, gaps, figures, counts, has_short, .. } = self;
         drop((figures, counts));
-        Self { gaps: Gaps { is_late: false, ..gaps }, ..Self::new(series, rows) }
+        Self { gaps: Gaps { is_late: false, ..gaps }, has_short, ..Self::new(series, rows) }
     }
 
     /// Ends a pass, and tells whether the grid needs all entries once more. A pass remembers about `values_max` at most.
@@ -263,15 +319,21 @@ impl Grid {
         if let Some(recount) = &mut self.recount {
             recount.share += 1;
             let (seen, is_left) = (std::mem::take(&mut recount.seen), recount.share < recount.shares);
-            for (occasion, value, ()) in seen.standing() {
-                let cell = self
-                    .series
-                    .column(occasion.sensor)
-                    .and_then(|it| self.cell(it, self.series.row(occasion.time_ms)?));
-                self.count(cell.expect("it was taken for that cell"), value.to_f64());
+            let takes_all = matches!(self.series.asked.stat, Stat::Least | Stat::Most);
+            for Figure { occasion, value, is_last, is_in_burst, .. } in seen.standing() {
+                let column = self.series.column(occasion.sensor).expect("it was taken for a column");
+                let cell = self.series.row(occasion.time_ms).and_then(|row| self.cell(column, row));
+                // The rules take these for tips, unless the gauge keeps to a period. They may be a correction all the same.
+                if is_in_burst && occasion.kind == Kind::RAIN && self.series.periods_ms[column].is_none() {
+                    self.mark_short(column, cell);
+                }
+                if is_last || takes_all {
+                    self.count(cell.expect("it was taken for a cell"), value.to_f64());
+                }
             }
             return is_left;
         }
+        self.gaps.riddled.clone().into_iter().for_each(|column| self.mark_short(column, None));
         let shares = self.empty_doubtful().div_ceil(values_max).max(self.gaps.is_late.into());
         self.recount = Some(Recount { share: 0, shares, seen: Figures::default() });
         shares > 0
@@ -291,26 +353,56 @@ impl Grid {
     /// Takes any entry, and tells `note` the row of each reading that the series has, whether or not it is among these.
     pub fn take(&mut self, entry: &Entry, mut note: impl FnMut(u64)) {
         let Some(column) = self.series.column(entry.sensor()) else { return };
-        let mut cell_of =
-            |grid: &Self, time_ms| grid.cell(column, grid.series.row(time_ms).inspect(|row| note(*row))?);
+        let is_sum = self.series.asked.stat == Stat::Sum;
+        let mut is_needed = |grid: &Self, time_ms| {
+            let row = grid.series.row(time_ms).inspect(|row| note(*row));
+            row.is_some_and(|row| grid.rows.contains(&row) || is_sum && grid.rows.start == 0)
+        };
         // To decode a reading costs as much as all else.
-        if !entry.is_pack() && !entry.is_gap() && entry.time_ms().and_then(|ms| cell_of(self, ms)).is_none() {
+        if !entry.is_pack() && !entry.is_gap() && !entry.time_ms().is_some_and(|ms| is_needed(self, ms)) {
             return;
         }
-        let (series, is_sum) = (self.series.clone(), self.series.asked.stat == Stat::Sum);
+        let (series, is_first) = (self.series.clone(), self.rows.start == 0 && self.recount.is_none());
+        let has_period = series.periods_ms[column].is_some();
         for payload in entry.payloads() {
             match payload {
-                Payload::Gap(gap) if is_sum => self.gaps.take(column, gap.from, gap.to),
-                Payload::Reading(reading) if let Some(cell) = cell_of(self, reading.time_ms) => {
-                    if is_sum {
-                        let mut gaps = self.gaps.beside(column, reading.number);
-                        self.is_short[cell] |=
-                            gaps.any(|follows| series.shares_step(column, &reading, follows));
+                Payload::Gap(gap) if is_sum => {
+                    self.gaps.take(column, gap.from, gap.to);
+                    if is_first {
+                        self.gaps.follow(column, [gap.from, gap.to], None, has_period);
                     }
-                    self.take_values(&series.asked, &reading, column, cell);
+                }
+                Payload::Reading(reading) if is_needed(self, reading.time_ms) => {
+                    let cell = series.row(reading.time_ms).and_then(|row| self.cell(column, row));
+                    if is_sum && is_first {
+                        self.gaps.follow(
+                            column,
+                            [reading.number; 2],
+                            Some(series.has_kind(&reading)),
+                            has_period,
+                        );
+                    }
+                    let shares_step = |follows| series.shares_step(column, &reading, follows);
+                    if is_sum
+                        && (self.gaps.beside(column, reading.number).any(shares_step)
+                            || series.rejects(&reading))
+                    {
+                        self.mark_short(column, cell);
+                    }
+                    if let Some(cell) = cell {
+                        self.take_values(&series.asked, &reading, column, cell);
+                    }
                 }
                 _ => {}
             }
+        }
+    }
+
+    /// Takes word that a step may lack a row. It has a cell if it is among these rows.
+    fn mark_short(&mut self, column: usize, cell: Option<usize>) {
+        if self.series.asked.stat == Stat::Sum {
+            self.has_short[column] |= self.rows.start == 0;
+            cell.into_iter().for_each(|cell| self.is_short[cell] = true);
         }
     }
 
@@ -322,7 +414,7 @@ impl Grid {
             if let Some(Recount { share, shares, seen }) = &mut self.recount {
                 let own = || BuildHasherDefault::<DefaultHasher>::new().hash_one(occasion) % *shares;
                 if self.is_doubtful[cell] && own() == *share {
-                    seen.insert(occasion, reading.number, value, ());
+                    seen.insert(occasion, reading, value, ());
                 }
                 continue;
             }
@@ -351,18 +443,26 @@ impl Grid {
 
     /// Writes one of its rows. The series' first has the start of the text too, and its last the end.
     pub fn write(&self, row: u64, out: &mut Vec<u8>) {
-        let Series { asked, names, .. } = &*self.series;
+        let Series { asked, names, short_names, .. } = &*self.series;
+        let whole = names.iter().enumerate().map(|(column, name)| (column, name, false));
+        let short = short_names.iter().enumerate().map(|(column, name)| (column, name, true));
+        let columns = whole.chain(short.filter(|(column, ..)| self.has_short[*column]));
         let (is_json, time) =
             (asked.layout == Layout::Json, timestamp(asked.dates.start + row * self.series.step_ms()));
         let start = match (is_json, row) {
             (true, _) => write!(out, "{}\n{{\"time\":\"{time}\"", if row == 0 { '[' } else { ',' }),
-            (false, 0) => write!(out, "time,{}\n{time}", names.join(",")),
+            (false, 0) => {
+                write!(out, "time,{}\n{time}", Vec::from_iter(columns.clone().map(|it| &**it.1)).join(","))
+            }
             (false, _) => write!(out, "{time}"),
         };
         start.expect("writing to memory cannot fail");
-        for (cell, name) in ((row - self.rows.start) as usize * names.len()..).zip(names) {
+        for (column, name, is_for_short) in columns {
             out.push(b',');
-            let figure = self.figure(cell);
+            let cell = (row - self.rows.start) as usize * names.len() + column;
+            let is_short =
+                self.is_short[cell] || self.has_short[column] && self.gaps.riddled.contains(&column);
+            let figure = self.figure(cell).filter(|_| is_short == is_for_short);
             if is_json {
                 out.extend(name.as_bytes());
                 out.push(b':');
@@ -387,8 +487,7 @@ impl Grid {
     fn figure(&self, cell: usize) -> Option<f64> {
         let (figure, count) = (self.figures[cell], self.counts[cell]);
         match self.series.asked.stat {
-            _ if count == 0 || self.is_short[cell] => None,
-            Stat::Sum if self.gaps.riddled.contains(&(cell % self.series.width())) => None,
+            _ if count == 0 => None,
             Stat::Mean if count > 1 => Some(tidy(figure / f64::from(count))),
             Stat::Sum if count > 1 => Some(tidy(figure)),
             _ => Some(figure),

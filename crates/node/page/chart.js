@@ -98,7 +98,7 @@ export function chart(view) {
     const last = points.at(-1);
     const before = points.findLast((point) => point.time <= last.time - TREND_MS) ?? points[0];
     // Each value of rain is an amount, so the difference between two is no trend.
-    if (Number(kinds.value) === RAIN || before === last || view.curve.span.untilMs || view.chosen.state !== "on_time") return "";
+    if (Number(kinds.value) === RAIN || before.time === last.time || view.curve.span.untilMs || view.chosen.state !== "on_time") return "";
     const change = Number((last.value - before.value).toFixed(2));
     return `${change ? `${change > 0 ? "Up" : "Down"} ${Math.abs(change)} ${unit}` : "No change"} in ${duration(last.time - before.time)}`;
   }
@@ -116,8 +116,10 @@ export function chart(view) {
       Object.assign(known, { asOf, dueMs: Infinity });
       get(`${asked}&format=json`).then(
         ([row]) => {
-          const mm = Object.entries(row).find(([name]) => name !== "time")[1];
-          known.words = mm === null ? "No total, since rows are missing" : `${mm} mm in all by ${momentOf(until)}`;
+          // A whole sum and a partial one have a column each, and the second's name is the longer.
+          const [whole, part] = Object.keys(row).filter((name) => name !== "time").sort((a, b) => a.length - b.length).map((name) => row[name]);
+          const partial = Number.isFinite(part) ? `At least ${part} mm by ${momentOf(until)}, since rows may be missing` : "No total";
+          known.words = whole === null ? partial : `${whole} mm in all by ${momentOf(until)}`;
         },
         () => Object.assign(known, { asOf: null, words: "The node has given no total" }),
       ).then(() => {

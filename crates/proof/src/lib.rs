@@ -52,7 +52,8 @@ pub use epoch::{
 };
 pub use error::{Error, Result};
 pub use history::{
-    Crest, Dated, Evidence, Figures, History, Occasion, Point, Run, RunBuilder, SpanClock, Stretch, TimeSpan,
+    Crest, Dated, Evidence, Figure, Figures, History, Occasion, Point, Run, RunBuilder, SpanClock, Stretch,
+    TimeSpan,
 };
 pub use ids::{Hash, NodeId, Round, SensorId};
 pub use keys::{NodePublic, NodeSecret, NodeSignature, SensorPublic, SensorSecret};

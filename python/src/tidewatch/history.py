@@ -60,18 +60,26 @@ class History:
     def crest(self, kind: int = Kind.LEVEL) -> tuple[Measurement, Reading] | None:
         """The highest value of a kind that is no failure code, and the first reading that had it.
 
-        By the gauge's clock, a later value for the same date replaces the first, if that is a whole second.
+        By the gauge's clock, an import replaces the earlier values for its date, if that is a whole second
+        and the reading just before it is not one of them.
         """
-        standing: dict[tuple[int, int, int], tuple[Measurement, Reading]] = {}
+        standing: dict[tuple[int, int], list[tuple[Measurement, Reading]]] = {}
+        numbers: dict[tuple[int, int], int] = {}
         for reading in sorted((it.reading for it in self.readings), key=lambda it: it.number):
             signed = [it for it in self.raw.get(reading.number, reading).measurements if it.kind == kind]
             for place, value in enumerate(it for it in reading.measurements if it.kind == kind):
+                if not (is_possible(signed[place]) or is_possible(value)):
+                    continue
+                slot = reading.time_ms, place
+                own = standing.setdefault(slot, [])
+                is_in_burst, numbers[slot] = numbers.get(slot) == reading.number - 1, reading.number
                 can_be_corrected = self.clock == "gauge" and reading.time_ms % 1000 == 0
-                slot = (reading.time_ms, 0 if can_be_corrected else reading.number, place)
-                is_new = slot not in standing or standing[slot][0].quantity != value.quantity
-                if is_new and (is_possible(signed[place]) or is_possible(value)):
-                    standing[slot] = value, reading
-        return max(standing.values(), key=lambda it: (it[0].quantity, -it[1].time_ms), default=None)
+                if not own or own[-1][0].quantity != value.quantity:
+                    own.append((value, reading))
+                if reading.is_import and can_be_corrected and not is_in_burst:
+                    del own[:-1]
+        values = (it for own in standing.values() for it in own)
+        return max(values, key=lambda it: (it[0].quantity, -it[1].time_ms), default=None)
 
 
 class Span:

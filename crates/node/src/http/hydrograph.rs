@@ -4,7 +4,7 @@
 //! which draw the same line as all would. The last hour is as fine in every span, so all show one trend. An answer is
 //! bounded work, and says where to go on. So a long chart fills in as it is read, and then costs only its new readings.
 //!
-//! The values are [`Figures`], as in a series. A reading can correct one of an earlier answer, so each names the dates that it replaces.
+//! The values are [`Figures`], as in a series. An import can replace one of an earlier answer, so each names the dates that it replaces.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +15,8 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use serde::{Deserialize, Serialize};
 use tidewatch_proof::{
-    Correction, Corrections, Figures, Kind, LogTime, Occasion, SensorId, SensorRecord, SpanClock, TimeSpan,
+    Correction, Corrections, Figure, Figures, Kind, LogTime, Occasion, SensorId, SensorRecord, SpanClock,
+    TimeSpan,
 };
 use tidewatch_store::{ReadError, Reader};
 
@@ -101,19 +102,21 @@ fn read(
             run.entries.iter().flat_map(|it| it.entry.readings().map(|reading| (it.index, reading)));
         for (index, reading) in readings.filter(|(_, it)| dates.contains(&it.time_ms)) {
             for (occasion, value) in Occasion::all(&reading, corrections.unwrap_or(&raw)) {
-                figures.insert(occasion, reading.number, value, (reading.number, index));
+                figures.insert(occasion, &reading, value, index);
             }
         }
         next = run.next;
     }
 
-    let (mut moments, mut replaced) = (BTreeMap::<_, [(u64, f64, u64); 4]>::new(), Vec::new());
+    let (mut moments, mut replaced) = (BTreeMap::<_, [(u64, f64, u64, u64); 4]>::new(), Vec::new());
     let mut figures = Vec::from_iter(figures.standing());
-    figures.sort_by_key(|(it, _, (number, _))| (it.kind, it.time_ms, *number));
-    for (Occasion { kind, time_ms, .. }, value, (_, index)) in figures {
-        let point @ (date, value, _) = (time_ms, value.to_f64(), index);
+    figures.sort_by_key(|it| (it.occasion.kind, it.occasion.time_ms, it.number));
+    for Figure { occasion: Occasion { kind, time_ms, .. }, value, number, note: index, replaces, .. } in
+        figures
+    {
+        let point @ (date, value, ..) = (time_ms, value.to_f64(), number, index);
         let may_be_drawn = since_ms <= date && Some(date) <= latest_ms;
-        replaced.extend((may_be_drawn && Occasion::can_be_corrected(date)).then_some((kind, date)));
+        replaced.extend((may_be_drawn && replaces).then_some((kind, date)));
         let [_, last, least, greatest] = moments.entry((kind, moment_of(date))).or_insert([point; 4]);
         let beats = [(true, last), (value < least.1, least), (value > greatest.1, greatest)];
         beats.into_iter().filter(|(beats, _)| *beats).for_each(|(_, kept)| *kept = point);
@@ -121,8 +124,8 @@ fn read(
 
     let (roster, mut points, mut periods_s) = (api.roster(), Vec::new(), BTreeMap::new());
     for ((kind, _), mut kept) in moments {
-        kept.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        points.extend(kept.map(|(date, value, index)| (kind, date, value, index)));
+        kept.sort_by_key(|&(date, _, number, _)| (date, number));
+        points.extend(kept.map(|(date, value, _, index)| (kind, date, value, index)));
         let period = roster.sensor(sensor).and_then(|record| record.period(kind));
         periods_s.insert(kind, period.unwrap_or(SensorRecord::DEFAULT_PERIOD).as_secs());
     }

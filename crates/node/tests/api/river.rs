@@ -240,7 +240,7 @@ fn a_chart_keeps_a_crest_of_one_reading_and_goes_on_where_it_ended() {
         });
         points
     };
-    assert_eq!(news(), [0.5, 1.5, 4.5].map(|value| json!([1, time_ms, value, index_of(&rig, 1, 2)])));
+    assert_eq!(news(), [1.5, 4.5, 0.5].map(|value| json!([1, time_ms, value, index_of(&rig, 1, 2)])));
     report(&rig, 1, 6, now + 1, "level=-7999");
     report(&rig, 1, 7, now + 2, "level=2.5");
     assert_eq!(news(), [json!([1, 1_000 * (now + 2), 2.5, index_of(&rig, 1, 7)])]);
@@ -343,8 +343,7 @@ fn a_chart_has_the_readings_at_both_ends_of_its_span() {
 }
 
 #[test]
-#[should_panic(expected = "the crest is not drawn")]
-fn known_issue_a_chart_keeps_a_crest_among_rows_that_share_a_whole_second() {
+fn a_chart_keeps_a_crest_among_rows_that_share_a_whole_second() {
     let (rig, then) = (Rig::with_marks(), now_s() - 600);
     let rows = (1..).zip(["level=1.5", "level=4.5", "level=0.5", "level=1.5"]);
     let rows = Vec::from_iter(rows.map(|(number, value)| reading(1, number, then, value)));
@@ -356,18 +355,21 @@ fn known_issue_a_chart_keeps_a_crest_among_rows_that_share_a_whole_second() {
 }
 
 #[test]
-fn a_chart_has_a_corrected_row_in_place_of_the_first() {
+fn a_chart_ends_on_a_dates_last_value_and_only_an_import_replaces_the_others() {
     let (rig, then) = (Rig::with_marks(), now_s() - 600);
     report(&rig, 1, 1, then, "level=3.1");
     report(&rig, 1, 2, then, "level=1.31");
-    assert_eq!(charted(&rig, 120, then + 60), [(then, 1.31)], "the false level is drawn");
+    assert_eq!(charted(&rig, 120, then + 60), [(then, 3.1), (then, 1.31)]);
 
     let path = format!("/page/hydrograph.json?sensor=1&span_s=3600&latest_ms={}", 1_000 * then);
     let (_, before) = decode::<Value>(rig.get(&path));
-    report(&rig, 1, 3, then, "level=1.3");
-    report(&rig, 1, 4, then + 1, "level=1.4");
+    report(&rig, 1, 3, then - 1, "level=1.4");
+    let mut import = reading(1, 4, then, "level=1.3");
+    import.measurements.push(Reading::IMPORT);
+    seal(&rig, then, vec![rig.sign(1, &Payload::Reading(import))]);
     let (_, part) = decode::<Value>(rig.get(&format!("{path}&from={}", before["next"])));
     assert_eq!(part["replaced"], serde_json::json!([[1, 1_000 * then]]));
+    assert_eq!(charted(&rig, 120, then + 60), [(then - 1, 1.4), (then, 1.3)], "the false level is drawn");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use self::evidence::{Evidence, History, Stretch};
-pub use self::figures::{Figures, Occasion};
+pub use self::figures::{Figure, Figures, Occasion};
 pub use self::run::{Run, RunBuilder};
 pub use self::span::{Crest, SpanClock, TimeSpan};
 use crate::{Entry, LogTime, Mark, Round};

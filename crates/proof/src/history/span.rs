@@ -120,15 +120,13 @@ impl TimeSpan {
             let Payload::Reading(reading) = payload else { continue };
             for (occasion, value) in Occasion::all(&reading, corrections) {
                 match self.clock {
-                    SpanClock::Gauge => {
-                        figures.insert(occasion, reading.number, value, (reading.number, index))
-                    }
+                    SpanClock::Gauge => figures.insert(occasion, &reading, value, index),
                     // The gauge's clock is not believed, so its dates do not make one reading another's correction.
                     SpanClock::Log => weigh(occasion, value, (reading.number, index)),
                 }
             }
         }
-        figures.standing().for_each(|(occasion, value, place)| weigh(occasion, value, place));
+        figures.standing().for_each(|it| weigh(it.occasion, it.value, (it.number, it.note)));
         crests.into_values().map(|(_, crest)| crest).collect()
     }
 

@@ -219,6 +219,16 @@ def test_a_chart_keeps_its_kind_and_its_table_has_the_spans_last_reading(valley:
     expect(page.locator("#crest")).to_have_text(re.compile("^Highest 3 mm"))
 
 
+def test_a_total_of_rain_that_may_lack_rows_is_given_as_a_least_one(valley: Valley, page: Page) -> None:
+    date = f"{datetime.fromtimestamp(int(time.time()) - 600, UTC):%FT%TZ}"
+    for rain in [2, 3]:
+        valley.report(3, 1.0, f"rain={rain}", "--import", date)
+    page.goto(f"{valley.url}?gauge=3&span=3600")
+    page.select_option("#kind", label="rain")
+    expect(page.locator("#crest")).to_contain_text("At least 3 mm")
+    assert table(saved(page, page.locator("#table")))[0] == ["time", "gauge-3", "gauge-3_at_least"]
+
+
 def test_a_live_chart_follows_a_loggers_correction_and_its_table_begins_in_its_span(
     valley: Valley, page: Page
 ) -> None:

@@ -344,12 +344,11 @@ fn a_whole_day_has_the_next_midnights_rain_in_a_table_and_not_its_level_in_a_his
 }
 
 #[test]
-fn a_history_names_a_value_above_its_crest_that_a_later_one_has_replaced() {
+fn a_history_names_a_value_above_its_crest_that_an_import_has_replaced() {
     let site = Site::start();
-    crate::bookmarks::log_levels(
-        &site,
-        [(0, 5), (60, 3), (0, 2), (60, 1)].map(|it| (1_699_999_200 + it.0, it.1)),
-    );
+    crate::bookmarks::log_levels(&site, [(0, 5), (60, 3)].map(|it| (1_699_999_200 + it.0, it.1)));
+    site.submit(0, "level=2 --import 2023-11-14T22:00:00Z");
+    site.submit(0, "level=1 --import 2023-11-14T22:01:00Z");
     let history = site.run("history 0 --since 2023-11-01 --crest", "");
     assert!(history.contains("crest: level 2 m") && history.contains("no crest: level 5 m"), "{history}");
     assert!(!site.run("history 0 --since 2023-11-01 --crest --clock log", "").contains("no crest"));

@@ -153,6 +153,28 @@ fn corrections_apply_unless_the_raw_values_are_asked_for() {
 }
 
 #[test]
+fn a_sum_that_lacks_a_rejected_row_stands_in_a_column_of_its_own() {
+    let site = staffed();
+    log_levels(&site, [(1_700_000_040, 1), (1_700_000_100, 2), (1_700_000_160, 3)]);
+    decide(&site, "correct gauge-0 --since 2023-11-14T22:15Z --until 2023-11-14T22:15Z --reject");
+    let (since, until) = ("2023-11-14T22:14Z", "2023-11-14T22:18Z");
+    let proved = site.run(&format!("history 0 1 --step 2m --stat sum --since {since} --until {until}"), "");
+    let cells = proved.lines().map(|row| row.split_once(',').unwrap().1);
+    assert!(cells.eq(["gauge-0,gauge-1,gauge-0_at_least", ",,1.0", "3.0,,"]), "{proved}");
+    let query = format!("gauges=0,1&step=2m&stat=sum&since={since}&until={until}");
+    let ask = || site.curl(&format!("'http://{}/v1/series?{query}'", site.address(0)));
+    eventually(ask, || (ask() == format!("{proved}200")).then_some(()));
+}
+
+#[test]
+fn a_crest_stands_beside_a_later_value_for_its_date_and_history_names_that() {
+    let site = Site::start();
+    log_levels(&site, [(1_700_000_040, 1), (1_700_000_040, 4), (1_700_000_040, 2)]);
+    let said = site.run("history 0 --since 2023-11-14 --until 2023-11-15", "");
+    assert!(said.contains("crest: level 4 m") && said.contains("may correct it: level 2 m"), "{said}");
+}
+
+#[test]
 fn a_value_that_is_logged_again_counts_once() {
     let site = Site::start();
     // The second row is late. Then the file is logged again, with one row edited.

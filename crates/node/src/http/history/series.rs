@@ -88,7 +88,8 @@ struct Table {
 
 /// Gauges' values at a chosen step, with a column for each gauge
 ///
-/// Each row has its start as `time`. A step with no plausible value is empty, or null. This is the node's word, and
+/// Each row has its start as `time`. A step with no plausible value is empty, or null. So is a sum that may lack a row,
+/// which stands in a further column, `GAUGE_at_least`. This is the node's word, and
 /// `tidewatch history --step` proves the same table. A failure after the first rows breaks the connection.
 /// While the node is still indexing readings that were dated far ahead, it adds the header `Tidewatch-May-Lack: ahead`.
 #[utoipa::path(get, path = "/v1/series", tag = "read", params(SeriesQuery), responses(

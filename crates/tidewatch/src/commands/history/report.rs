@@ -105,12 +105,15 @@ impl Report {
                 dated.iter().filter(|(date, logged)| Some(date.saturating_add(LATE_MS)) < *logged).count();
             let (name, gaps) = (self.name(history), rows.len() - dated.len());
             lines.push(format!("{name}: readings {}, logged late {late}, gaps {gaps}", dated.len()));
-            for Crest { measurement, time_ms, number, index } in self.crests(history) {
+            for crest @ Crest { measurement, time_ms, number, index } in self.crests(history) {
                 let (value, at) = (quantity(&measurement), time(time_ms));
                 lines.push(format!("  crest: {value} at {at} (number {number}, index {index})"));
                 lines.extend(self.replaced_above(&rows, &measurement).map(|(higher, time_ms)| {
                     let (value, at) = (quantity(&higher), time(time_ms));
-                    format!("  replaced by a later value for its date, and so no crest: {value} at {at}")
+                    format!("  replaced by an import for its date, and so no crest: {value} at {at}")
+                }));
+                lines.extend(self.later_value(&rows, &crest).map(|later| {
+                    format!("  a later value for that date may correct it: {}", quantity(&later))
                 }));
             }
             lines.extend(self.uncounted(&rows));
@@ -160,17 +163,34 @@ impl Report {
         lines.join("\n")
     }
 
-    /// The highest value above a crest that a later one has replaced, and its date. It is the true crest if that was no
-    /// correction, but came from a clock that is coarse or was set back.
+    /// The highest value above a crest that an import has replaced, and its date. It is the true crest if that was no
+    /// correction, but came from a clock that was set back.
     fn replaced_above(&self, rows: &[Row], crest: &Measurement) -> Option<(Measurement, u64)> {
+        let higher = self
+            .counted(rows)
+            .filter(|(_, it, value)| it.kind == crest.kind && value.to_f64() > crest.to_f64());
+        higher.map(|(_, it, value)| (value, it.time_ms)).max_by(|a, b| a.0.to_f64().total_cmp(&b.0.to_f64()))
+    }
+
+    /// The last value for a crest's date, if that is a lower one.
+    fn later_value(&self, rows: &[Row], crest: &Crest) -> Option<Measurement> {
+        let Crest { measurement, time_ms, number: first, .. } = *crest;
+        let later = self.counted(rows).filter(|(number, it, _)| {
+            *number > first && (it.kind, it.time_ms) == (measurement.kind, time_ms)
+        });
+        let (.., last) = later.max_by_key(|(number, ..)| *number)?;
+        (Occasion::can_be_corrected(time_ms) && last.to_f64() < measurement.to_f64()).then_some(last)
+    }
+
+    /// The values that count, each with its reading's number.
+    fn counted(&self, rows: &[Row]) -> impl Iterator<Item = (u64, Occasion, Measurement)> {
         let readings =
             rows.iter().filter_map(|row| match row.raw.as_ref().unwrap_or(&row.logged).payload() {
                 Payload::Reading(raw) => Some(raw),
                 Payload::Gap(_) => None,
             });
-        let values = readings.flat_map(|raw| Occasion::all(raw, &self.corrections));
-        let higher = values.filter(|(it, value)| it.kind == crest.kind && value.to_f64() > crest.to_f64());
-        higher.map(|(it, value)| (value, it.time_ms)).max_by(|a, b| a.0.to_f64().total_cmp(&b.0.to_f64()))
+        readings
+            .flat_map(|raw| Occasion::all(raw, &self.corrections).map(|(it, value)| (raw.number, it, value)))
     }
 
     /// A gauge may have declared a failure code true, so none is kept from a crest in silence.
