@@ -56,6 +56,11 @@ pub(crate) fn snapshot_at(folder: &Path, log: &Reader, size: u64) -> Option<Snap
 /// The states at the first mark above the floor, if that lies before an index.
 pub(crate) fn first_anchor(folder: &Path, log: &Reader, before: u64) -> Option<Anchor> {
     let (index, _) = log.first_mark_after(Point::Round(0)).ok()?.filter(|(index, _)| *index < before)?;
+    anchor_at(folder, log, index)
+}
+
+/// The states at the mark with this index, which must be above the floor.
+pub(crate) fn anchor_at(folder: &Path, log: &Reader, index: u64) -> Option<Anchor> {
     Some((index, snapshot_at(folder, log, index + 1)?.sensors.into_iter().collect()))
 }
 

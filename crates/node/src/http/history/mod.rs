@@ -24,6 +24,7 @@ use tokio::time::Instant;
 use super::read::Otherwise;
 use super::{binary, wants_binary};
 use crate::failure::{Answer, Failure};
+use crate::floors;
 use crate::service::Api;
 use crate::service::ahead::WAIT;
 use crate::service::recency::Recency;
@@ -193,24 +194,26 @@ impl Api {
                 Side::Before => log.state_before(sensor, index)?,
                 Side::After => Some(log.state_from(sensor, index)?),
             };
-            let is_below_floor = first.is_some_and(|(_, mark)| mark.previous < Some(log.floor()));
-            Ok((log.floor() > 0 && (own.is_none() || is_below_floor), own))
+            let before = first.map_or_else(|| log.newest_mark().map(|it| it.0), |(_, mark)| mark.previous);
+            let held = before.filter(|index| *index >= log.floor());
+            Ok((log.floor() > 0 && (own.is_none() || held.is_none()), own, held))
         };
-        let (archives_are_nearer, own) = self.paced(move |api| read(&api.log)).await??;
+        let (archives_are_nearer, own, held) = self.paced(move |api| read(&api.log)).await??;
         // The node has all of an officer's entries, so a stretch of them may begin with the log.
-        if archives_are_nearer
-            && !self.is_officer(sensor)
-            && let Some((index, states)) = self.archives.states(point, side).await?
-        {
-            let mark = self.read_old(move |log| log.receipt(index)).await?;
-            return Ok(Some(StateProof {
-                sensor,
-                state: states.get(sensor),
-                path: states.path(sensor),
-                mark,
-            }));
+        if !archives_are_nearer || self.is_officer(sensor) {
+            return Ok(own);
         }
-        Ok(own)
+        let (index, states) = match (self.archives.states(point, side).await, held) {
+            (Ok(Some(anchor)), _) => anchor,
+            (Ok(None), _) => return Ok(own),
+            // The node holds the mark before the point. Its states cost a pass from the floor, since none are kept so early.
+            (Err(failure), Some(index)) => {
+                self.paced(move |api| floors::anchor_at(&api.data, &api.log, index)).await?.ok_or(failure)?
+            }
+            (Err(failure), None) => return Err(failure),
+        };
+        let mark = self.read_old(move |log| log.receipt(index)).await?;
+        Ok(Some(StateProof { sensor, state: states.get(sensor), path: states.path(sensor), mark }))
     }
 
     /// The first of a sensor's entries among some indices, of which there is one at least.
