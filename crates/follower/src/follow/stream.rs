@@ -2,20 +2,23 @@
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::ErrorKind::{BrokenPipe, Interrupted, QuotaExceeded, StorageFull, WriteZero};
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, Interrupted, QuotaExceeded, StorageFull, WriteZero};
 use std::io::{self, BufWriter, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::export_file::WholeLines;
 use super::loader::Loader;
-use super::trouble::Trouble;
+use super::trouble::{REMIND_EVERY, Trouble};
 use super::{BEAT, Notify};
 use crate::blocking::blocking;
 use crate::export::{Format, Logged};
+
+const PIPE_CLOSED: &str = "the export has ended, since its reader has. Gates and alerts go on. To export again, restart \
+     the follower, or give the reader as --into, which is started again by itself";
 
 /// Where entries are written. A bookmark passes them only once that has confirmed them.
 pub enum Sink {
@@ -34,6 +37,10 @@ pub(super) struct Stream {
     unwritten: Vec<u8>,
     /// Whether it waits through other errors too, since gates depend on its follower. A closed pipe never comes back.
     is_patient: bool,
+    /// Whether it goes on without its pipe once that is closed, since gates depend on it and the pipe confirms nothing.
+    outlasts_pipe: bool,
+    /// When it last said that the pipe is closed.
+    told_at: Option<Instant>,
 }
 
 impl Sink {
@@ -59,6 +66,7 @@ impl Stream {
         serves_gates: bool,
     ) -> io::Result<Self> {
         let (mut header, is_patient) = (Vec::new(), serves_gates || matches!(sink, Sink::Command(_)));
+        let outlasts_pipe = serves_gates && matches!(sink, Sink::Unconfirmed(_));
         format.write_header(&mut header)?;
         let out: Box<dyn Write + Send> = match sink {
             Sink::File(file) => {
@@ -72,11 +80,18 @@ impl Stream {
             Sink::Command(command) => Box::new(Loader::new(command, std::mem::take(&mut header))),
             Sink::Unconfirmed(out) => out,
         };
-        Ok(Self { format, out, unwritten: header, is_patient })
+        Ok(Self { format, out, unwritten: header, is_patient, outlasts_pipe, told_at: None })
     }
 
     /// Returns once these are written, after any header.
     pub(super) async fn write(mut self, logged: &[Logged<'_>], notify: &Notify) -> io::Result<Self> {
+        if let Some(told_at) = &mut self.told_at {
+            if told_at.elapsed() >= REMIND_EVERY {
+                *told_at = Instant::now();
+                notify(PIPE_CLOSED.into());
+            }
+            return Ok(self);
+        }
         logged.iter().try_for_each(|logged| self.format.write(&mut self.unwritten, logged))?;
         let mut trouble = Trouble::default();
         loop {
@@ -84,6 +99,10 @@ impl Stream {
             (outcome, self) = blocking(move || (self.drain(), self)).await;
             let Err(error) = outcome else { return Ok(self) };
             let kind = error.kind();
+            if self.outlasts_pipe && matches!(kind, BrokenPipe | ConnectionReset) {
+                notify(PIPE_CLOSED.into());
+                return Ok(Self { unwritten: Vec::new(), told_at: Some(Instant::now()), ..self });
+            }
             if !(matches!(kind, StorageFull | QuotaExceeded) || self.is_patient && kind != BrokenPipe) {
                 return Err(error);
             }

@@ -11,7 +11,7 @@ use super::Notify;
 const CAUSES_MAX: usize = 16;
 /// An export is behind if it has not sent what was read this long ago.
 const BEHIND_AFTER: Duration = Duration::from_secs(5);
-const REMIND_EVERY: Duration = Duration::from_secs(60);
+pub(super) const REMIND_EVERY: Duration = Duration::from_secs(60);
 
 /// The causes of one spell of failures. Each is told once, since a later one may be what keeps it from ending.
 #[derive(Default)]

@@ -5,6 +5,7 @@ use std::io;
 
 use tidewatch_node::Condition;
 
+use crate::gates::{ALERT, wait_for_answer};
 use crate::harness::{Program, Site};
 
 const SCENARIO: &str = "name = 'short'\nnodes = 4\nseconds = 1\nload.sensors = 8\n";
@@ -54,12 +55,29 @@ fn no_command_minds_a_closed_pipe() {
     assert!(site.read("report.json").contains("\"passed\": true"));
 }
 
-/// A supervisor that restarts only what has failed would leave the gate with no follower.
 #[test]
-fn a_follower_whose_alerts_end_with_its_pipe_has_failed() {
+fn a_follower_serves_its_gates_after_the_reader_of_its_pipe_has_ended() {
+    let site = Site::start();
+    site.write(
+        "r.toml",
+        "sender = 'a@b'\n[[rule]]\nname = 'r'\ngauges = { gauge-0 = 0 }\nkind = 'level'\nabove = 3",
+    );
+    let (follower, pipe) =
+        Program::spawn_with_output(&mut site.command("follow --json --rules r.toml --state state"));
+    drop(pipe);
+    site.submit(0, "level=1");
+    follower.wait_until_said("the export has ended");
+    site.submit(0, "level=4");
+    wait_for_answer(&site, "r --state state", ALERT, "gauge-0");
+}
+
+/// A supervisor that restarts only what has failed would leave the broker with no follower.
+#[test]
+fn a_follower_whose_other_outputs_end_with_its_pipe_has_failed() {
     let site = Site::start();
     site.submit(0, "level=1");
-    assert_eq!(code_unread(&site, "follow --json --rules rules.toml --alerts alerts"), Some(1));
+    let away = tidewatch_node::free_addresses(1).unwrap()[0];
+    assert_eq!(code_unread(&site, &format!("follow --json --mqtt mqtt://{away}")), Some(1));
 }
 
 #[test]
