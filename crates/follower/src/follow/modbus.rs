@@ -13,8 +13,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -32,7 +30,7 @@ const CLEAR: u16 = 1;
 const ALERT: u16 = 2;
 /// What register 0 counts through. It is never an answer, in case an address is off by one, and never a negative `INT`.
 const HEARTBEATS: RangeInclusive<u16> = 10..=32_767;
-/// One more takes the place of the connection that has been quiet for longest. A PLC that restarts closes none.
+/// One more takes the place of [another](to_close). A PLC that restarts closes none.
 const CONNECTIONS_MAX: usize = 64;
 /// For so long after an answer, a connection ranks above one that has just come and has had none.
 const LIVELY_MS: u64 = 5_000;
@@ -85,6 +83,31 @@ impl Clients {
     }
 }
 
+/// What decides whether a connection must make room.
+#[derive(Clone, Copy)]
+struct Standing {
+    client: IpAddr,
+    came_ms: u64,
+    answered_ms: Option<u64>,
+}
+
+/// The connection that has been quiet for longest. But a slow PLC is quiet too, so that is sought first among those that have
+/// never asked, unless they are few and have just come, and then among those of a client that has most of all.
+fn to_close(open: &[Standing], now_ms: u64) -> Option<usize> {
+    let is_most =
+        |is_one: &dyn Fn(&Standing) -> bool| 2 * open.iter().filter(|it| is_one(it)).count() > open.len();
+    let are_most_mute = is_most(&|it| it.answered_ms.is_none());
+    let rank = |it: &Standing| {
+        let is_idle = it.answered_ms.is_none() && (are_most_mute || now_ms >= it.came_ms + LIVELY_MS);
+        (
+            !is_idle,
+            !is_most(&|other| other.client == it.client),
+            it.answered_ms.map_or(it.came_ms, |ms| ms + LIVELY_MS),
+        )
+    };
+    (0..open.len()).min_by_key(|at| rank(&open[*at]))
+}
+
 impl Server {
     pub(super) async fn bind(Modbus { address, registers }: Modbus) -> Result<Self, FollowError> {
         let listener = TcpListener::bind(address).await.map_err(|why| FollowError::Modbus(address, why))?;
@@ -113,8 +136,7 @@ impl Server {
 
     async fn accept(&self) -> ! {
         let (mut tasks, started) = (JoinSet::new(), Instant::now());
-        // Each with its rank, which is when it came, or a little after its last answer.
-        let mut open: Vec<(AbortHandle, Arc<AtomicU64>)> = Vec::new();
+        let mut open: Vec<(AbortHandle, watch::Receiver<Standing>)> = Vec::new();
         let clients = Arc::new(Mutex::new(Clients::default()));
         loop {
             let Ok((stream, client)) = self.listener.accept().await else {
@@ -123,25 +145,27 @@ impl Server {
             };
             while tasks.try_join_next().is_some() {}
             open.retain(|(task, _)| !task.is_finished());
+            let came_ms = started.elapsed().as_millis() as u64;
             if open.len() >= CONNECTIONS_MAX
-                && let Some(quietest) = (0..open.len()).min_by_key(|it| open[*it].1.load(Relaxed))
+                && let Some(at) = to_close(&Vec::from_iter(open.iter().map(|(_, it)| *it.borrow())), came_ms)
             {
-                open.remove(quietest).0.abort();
+                open.remove(at).0.abort();
             }
-            let answered = Arc::new(AtomicU64::new(started.elapsed().as_millis() as u64));
+            let (theirs, standing) =
+                watch::channel(Standing { client: client.ip(), came_ms, answered_ms: None });
             let back =
                 clients.lock().unwrap_or_else(PoisonError::into_inner).connect(client.ip(), Clocks::now());
-            let (theirs, clients, mut first_ms) = (answered.clone(), clients.clone(), None);
+            let (clients, mut first_ms) = (clients.clone(), None);
             let note = move || {
                 let now_ms = started.elapsed().as_millis() as u64;
-                theirs.store(LIVELY_MS + now_ms, Relaxed);
+                theirs.send_modify(|it| it.answered_ms = Some(now_ms));
                 // Once is enough. More would have a client that polls beside this one wait each time.
                 if now_ms.saturating_sub(*first_ms.get_or_insert(now_ms)) >= LASTING_MS {
                     first_ms = Some(u64::MAX);
                     clients.lock().unwrap_or_else(PoisonError::into_inner).note_lasting(client.ip());
                 }
             };
-            open.push((tasks.spawn(converse(stream, self.table.subscribe(), back, note)), answered));
+            open.push((tasks.spawn(converse(stream, self.table.subscribe(), back, note)), standing));
         }
     }
 }
@@ -330,6 +354,65 @@ mod tests {
             }
         };
         tokio::select! { () = clients => {}, never = server.accept() => never }
+    }
+
+    async fn poll(plc: &mut TcpStream) -> io::Result<[u8; 11]> {
+        let mut answer = [0; 11];
+        plc.write_all(&[0, 1, 0, 0, 0, 6, 1, 3, 0, 1, 0, 1]).await?;
+        plc.read_exact(&mut answer).await.map(|_| answer)
+    }
+
+    async fn server() -> Server {
+        Server::bind(Modbus { address: ([127, 0, 0, 1], 0).into(), registers: table().registers })
+            .await
+            .unwrap()
+    }
+
+    /// The crowd is mute and at the PLC's own address, or asks once from another.
+    #[tokio::test]
+    async fn a_crowd_of_connections_takes_no_slow_plcs_place() {
+        for (host, asks) in [(1, false), (2, true)] {
+            let server = server().await;
+            let connect = async |host: u8| {
+                let socket = tokio::net::TcpSocket::new_v4().unwrap();
+                socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+                socket.connect(server.listener.local_addr().unwrap()).await.unwrap()
+            };
+            let clients = async {
+                let (mut plc, mut crowd) = (connect(1).await, Vec::new());
+                poll(&mut plc).await.unwrap();
+                tokio::time::pause();
+                tokio::time::advance(std::time::Duration::from_secs(60)).await;
+                tokio::time::resume();
+                for _ in 0..CONNECTIONS_MAX + 20 {
+                    crowd.push(connect(host).await);
+                    if asks {
+                        poll(crowd.last_mut().unwrap()).await.unwrap();
+                    }
+                }
+                poll(&mut connect(3).await).await.expect("a newcomer has room");
+                poll(&mut plc).await.expect("the PLC has kept its connection");
+            };
+            tokio::select! { () = clients => {}, never = server.accept() => never }
+        }
+    }
+
+    /// The second server is of another valley, which anybody can make.
+    #[tokio::test]
+    #[should_panic(expected = "the PLC cannot tell them apart")]
+    async fn known_issue_an_answer_shows_whose_it_is() {
+        let mut answers = Vec::new();
+        for network in [1, 2] {
+            let (server, mut state) = (server().await, table().state.unwrap());
+            state.network = [network; 32];
+            (state.issued, state.valid_ms) = (Clocks::now(), 3_600_000);
+            server.table.send_modify(|table| table.take(Some(state)));
+            let mut plc = TcpStream::connect(server.listener.local_addr().unwrap()).await.unwrap();
+            answers.push(
+                tokio::select! { it = poll(&mut plc) => it.unwrap(), never = server.accept() => never },
+            );
+        }
+        assert_ne!(answers[0], answers[1], "the PLC cannot tell them apart");
     }
 
     /// The machine was paused for an hour with its clocks, and no proof has come since. The PLC has kept its connection.
