@@ -86,6 +86,11 @@ impl Outbox {
         self.subjects.values().flat_map(|it| &it.waiting).map(|(draft, _)| draft)
     }
 
+    /// How many wait for each subject.
+    pub(super) fn counts(&self) -> BTreeMap<(String, Option<SensorId>), usize> {
+        self.subjects.iter().map(|(subject, it)| (subject.clone(), it.waiting.len())).collect()
+    }
+
     /// Those of one subject, oldest first.
     pub(super) fn drafts_of(&self, subject: &(String, Option<SensorId>)) -> impl Iterator<Item = &Draft> {
         self.subjects.get(subject).into_iter().flat_map(|it| &it.waiting).map(|(draft, _)| draft)

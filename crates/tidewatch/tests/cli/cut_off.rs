@@ -288,6 +288,41 @@ fn a_broker_that_was_away_gets_an_unsaved_alert_behind_the_all_clear_of_the_floo
 }
 
 #[test]
+fn after_a_restart_a_broker_gets_an_unsaved_alert_behind_all_that_it_was_owed() {
+    const RULES: usize = 400;
+    let mut site = Site::start();
+    let rule =
+        |it| format!("[[rule]]\nname = 'r{it}'\ngauges = {{ gauge-0 = 0 }}\nkind = 'level'\nabove = 3\n");
+    site.write("rules.toml", &format!("sender = 'a@b'\n{}", String::from_iter((0..RULES).map(rule))));
+    let away = tidewatch_node::free_addresses(1).unwrap()[0];
+    let mut follower = site.spawn(&format!("{FOLLOW} --mqtt {away}"));
+    for (level, word) in [("level=4", "ALERT"), ("level=1", "ENDED")] {
+        site.submit(0, level);
+        (0..RULES).for_each(|_| _ = follower.wait_for(word));
+    }
+    follower.stop();
+    cut_off(&mut site);
+
+    let broker = Mosquitto::with_long_queues(&site);
+    let siren = broker.identifiers_of_alerts();
+    let _follower = site.spawn(&format!("{FOLLOW} --mqtt {}", broker.address));
+    let flood = json!({ "unsealed": [preview(&site, 0, 3, 0, "level=4")] });
+    let heard = |rule: usize| {
+        let mut own = Vec::<String>::new();
+        for line in siren.lines().into_iter().filter(|it| it.ends_with(&format!("-r{rule}</identifier>"))) {
+            own.extend(Some(line).filter(|it| !own.contains(it)));
+        }
+        Some(own).filter(|it| it.len() == 3)
+    };
+    let has_all = || {
+        post(&site, "/v1/unsealed", flood.clone());
+        (0..RULES).map(heard).collect::<Option<Vec<_>>>()
+    };
+    let all = eventually(|| format!("three documents of each rule in {:#?}", siren.lines()), has_all);
+    assert!(all.iter().all(|own| own[2].contains("notsaved")), "{all:#?}");
+}
+
+#[test]
 fn a_broker_that_is_away_holds_up_no_unsaved_alerts_file() {
     let (mut site, away) = (Site::start(), tidewatch_node::free_addresses(1).unwrap()[0]);
     let rule =
