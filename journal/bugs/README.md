@@ -616,6 +616,13 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A database with slow commits got one entry in each](bug-slow-commits-starved-the-feed.md)
 - [A receiver that failed slowly lost a document when it recovered](bug-slow-errors-cost-a-document.md)
 - [A receiver that recovered at the wrong moment got documents out of order](bug-recovery-reorders-a-webhook.md)
+- [A long failure of a rain sensor left a short sum whole](bug-gap-behind-other-kinds.md)
+- [After a restart, an unsaved alert passed an older all-clear at a broker](bug-unsaved-alert-passed-owed-documents.md)
+- [True rows that shared a date passed for corrections](bug-true-rows-passed-for-corrections.md)
+- [Whole sums of rain were left empty](bug-whole-sums-were-left-empty.md)
+- [A history of the last seconds needed an archive](bug-recent-history-needed-an-archive.md)
+- [A closed pipe stopped a gate's follower](bug-closed-pipe-stopped-a-gate.md)
+- [Idle connections took a slow PLC's place](bug-idle-connections-evicted-a-slow-plc.md)
 - [A gateway whose clock was two days behind signed rain that never fell](bug-slow-gateway-clock-signs-false-rain.md)
 - [Slow gauges that read at different minutes still missed an agreed flood](bug-staggered-backlogs-never-agreed.md)
 - [A gateway whose clock was over a year behind skipped all true rows](bug-stale-gateway-clock-skips-true-rows.md)

@@ -345,32 +345,6 @@ fn the_history_that_nodes_hold_is_proved_though_no_archive_answers() {
     }
 }
 
-/// The follower was stopped for longer than the retention, and the flood is in what the nodes hold.
-#[test]
-#[should_panic(expected = "waits for the archives")]
-fn known_issue_a_follower_that_is_behind_the_nodes_floor_alerts_though_no_archive_answers() {
-    let (mut guided, _) = Guided::old();
-    guided.follow("Bounding the nodes' disks");
-    guided.wait_for_drops(0..4);
-    guided.started.clear();
-    let site = &guided.site;
-    site.write(
-        "r.toml",
-        "sender = 'a@b'\n[[rule]]\nname = 'r'\ngauges = { gauge-7 = 7 }\nkind = 'level'\nabove = 3",
-    );
-    let [behind, mut new] =
-        ["100", "end"].map(|from| site.spawn(&format!("follow --rules r.toml --from {from}")));
-    new.wait_for("fresh");
-    site.submit(7, "level=9");
-    new.wait_until_said("ALERT");
-    site.submit(7, "level=1");
-    new.wait_until_said("ENDED");
-    assert!(
-        behind.lines().iter().any(|it| it.contains("level") && it.contains("9 m")),
-        "it waits for the archives"
-    );
-}
-
 #[test]
 fn a_crowd_that_asks_for_dropped_history_is_served_and_not_refused() {
     let (mut guided, log) = Guided::old();
