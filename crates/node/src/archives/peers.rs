@@ -210,13 +210,13 @@ fn statuses(
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
     const END: u64 = 1 << 20;
 
     /// The three peers of a node among four, each with its floor and what it has checked.
-    fn peers(words: &[(u64, u64)]) -> Peers {
+    pub(crate) fn peers(words: &[(u64, u64)]) -> Peers {
         let word =
             |&(floor, checked)| Word { held: floor..END, checked, first_mark: Some(floor), is_serving: true };
         Peers { words: words.iter().map(word).collect(), silent: 3 - words.len(), liars: 1, quorum: 3 }

@@ -254,3 +254,12 @@ impl Skipper<'_> {
         Some(())
     }
 }
+
+/// One peer holds the entries, and the three serve without this node.
+#[test]
+#[should_panic(expected = "it still waits")]
+fn known_issue_an_emptied_node_gives_up_an_archive_that_stays_away() {
+    let (skipper, holder) = ((90_000, 5000), (5000, 5000));
+    let mut skip = Skip { needed_since: Some(Instant::now() - STALL_LONG), ..Skip::default() };
+    assert!(!skip.waits_for(5000..9000, &peers::tests::peers(&[skipper, skipper, holder])), "it still waits");
+}

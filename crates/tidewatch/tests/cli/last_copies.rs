@@ -12,7 +12,7 @@ use crate::changes::prepare_newcomer;
 use crate::drops::{Archives, floor};
 use crate::harness::{Site, eventually};
 use crate::late_archives::{go_by, half_dropped};
-use crate::retention::Guided;
+use crate::retention::{Guided, status_of};
 use crate::skips::{empty, wipe};
 
 fn young(entries: u64) -> Guided {
@@ -171,4 +171,35 @@ fn status_fails_while_what_a_node_has_skipped_may_have_one_copy_left() {
     wait_for(site, true);
     site.start_node(0);
     wait_for(site, false);
+}
+
+#[test]
+#[should_panic(expected = "no copy is left")]
+fn known_issue_a_stretch_that_the_archives_have_lost_outlasts_the_nodes_that_hold_it() {
+    let mut guided = half_dropped();
+    let entry = hex::decode(guided.site.get(0, "/v1/receipts/6500")["entry"].as_str().unwrap()).unwrap();
+    guided.site.shell("rm south/segments/000000/00000001[0-3].seg");
+    guided.site.wait_for_status(0, |it| it.summary.contains("is stuck or damaged"));
+    guided.stop_archive(0);
+    let site = &mut guided.site;
+    [3, 2].into_iter().for_each(|node| wipe(site, node));
+    site.shell("rm north/segments/000000/00000001[23].seg");
+    let is_held = |site: &Site| {
+        let logs =
+            (0..4).flat_map(|node| fs::read(site.path(&format!("node-{node}/data/log-000000.entries"))));
+        logs.into_iter().any(|log| log.windows(16).any(|it| entry.ends_with(it)))
+    };
+    assert!(is_held(site));
+    [1, 0].into_iter().for_each(|node| empty(site, node));
+    assert!(is_held(site), "no copy is left");
+}
+
+#[test]
+#[should_panic(expected = "no copy is left")]
+fn known_issue_dropped_history_outlasts_its_loss_in_every_archive() {
+    let guided = half_dropped();
+    let site = &guided.site;
+    site.get(0, "/v1/receipts/100");
+    site.shell("rm north/segments/000000/000000002.seg south/segments/000000/000000002.seg");
+    assert_eq!(status_of(site, 0, "/v1/receipts/1100"), 200, "no copy is left");
 }

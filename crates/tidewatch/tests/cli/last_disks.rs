@@ -71,6 +71,24 @@ fn rot_beside_the_closing_of_an_epoch_spares_what_comes_before_it_too() {
     site.run("audit east", "");
 }
 
+/// `48088cfe` kept no snapshot of its floor.
+#[test]
+#[should_panic(expected = "it lacks entries that the disk holds")]
+fn known_issue_a_disk_without_a_snapshot_of_its_floor_gives_a_new_archive_all_that_it_holds() {
+    let mut guided = half_dropped();
+    (0..2).for_each(|archive| guided.stop_archive(archive));
+    let site = &mut guided.site;
+    let from_floor = format!("east: sound from index {}", floor(site, 2));
+    site.node(2).stop();
+    site.nodes.fill_with(|| None);
+    site.shell("rm -r north south node-2/data/floor-*");
+    let is_copied = site.output("archive copy --once --from-node node-2/node.toml east", "").status.success();
+    assert!(
+        is_copied && site.run("audit east node-2/data", "").contains(&from_floor),
+        "it lacks entries that the disk holds"
+    );
+}
+
 #[test]
 fn two_disks_that_have_dropped_history_restore_a_valley_without_its_archives() {
     let mut guided = half_dropped();
