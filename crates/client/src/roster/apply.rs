@@ -3,6 +3,9 @@
 //! Nothing can undo a roster that has no working quorum. So the order stays here until enough nodes of the next roster
 //! hold the change and the log, and hear each other. Until then nodes see only the permit, with which they cannot end the
 //! epoch. Nothing can recall an order either, so it also stays here while the valley cannot log it.
+//!
+//! A change that leaves the nodes and their protocol alone keeps the quorum that there is. It needs only one correct node to
+//! hold its text, from which the others fetch that. So nodes that take no connections, as behind a NAT, do not hold it up.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -71,6 +74,8 @@ struct Application<P> {
     sizes: VecDeque<(Instant, u64)>,
     tasks: JoinSet<()>,
     patience: Duration,
+    /// Whether f + 1 nodes will do, since too few others take connections.
+    relies_on_few: bool,
     tell: P,
 }
 
@@ -101,6 +106,7 @@ pub async fn apply(
     let is_risky = run.old != run.new || protocol.is_some();
     let needed = new.quorum() + options.spare.unwrap_or(if is_risky { new.faults().div_ceil(2) } else { 0 });
     let needed = needed.min(new.nodes);
+    let is_harmless = !is_risky && !is_trial && needed == new.quorum();
     let present = if is_in_force { run.new.clone() } else { run.old.clone() };
     let liars = run.params(&present).faults();
     let too_many = async |objection| {
@@ -112,7 +118,7 @@ pub async fn apply(
     tokio::select! {
         () = too_many(Objection::OtherRoster) => Err(ApplyError::Undone),
         () = too_many(Objection::Expired) => Err(ApplyError::Expired),
-        outcome = see_through(run, change.order, needed, is_trial) => outcome,
+        outcome = see_through(run, change.order, needed, is_trial, is_harmless) => outcome,
     }
 }
 
@@ -121,8 +127,10 @@ async fn see_through(
     order: Order,
     needed: usize,
     is_trial: bool,
+    is_harmless: bool,
 ) -> Result<Arc<Roster>, ApplyError> {
     let (parcel, new, terms) = (run.parcel.clone(), run.params(&run.new), order.terms);
+    run.relies_on_few = is_harmless && run.finds_voters_out_of_reach().await;
     tokio::select! {
         biased;
         () = parcel.ended() => {}
@@ -212,8 +220,21 @@ impl<P: FnMut(&Progress)> Application<P> {
             sizes: VecDeque::new(),
             tasks,
             patience,
+            relies_on_few: false,
             tell,
         }
+    }
+
+    /// Whether a quorum votes, though fewer nodes answer here.
+    async fn finds_voters_out_of_reach(&self) -> bool {
+        let (params, ends_at) = (self.params(&self.old), Instant::now() + GRACE);
+        while self.statuses(&self.old).len() < params.quorum() {
+            if Instant::now() >= ends_at {
+                return timeout(GRACE, self.find_quorum()).await.is_ok();
+            }
+            sleep(LOOK_EVERY).await;
+        }
+        false
     }
 
     /// Waits until the order may be handed in.
@@ -302,6 +323,7 @@ impl<P: FnMut(&Progress)> Application<P> {
         has_taken: impl Fn(&RosterStatus, u64) -> bool,
     ) -> Result<(), ApplyError> {
         let nodes = if step == Step::Staging { self.old.clone() } else { self.new.clone() };
+        let needed = if self.relies_on_few { self.params(&nodes).faults() + 1 } else { needed };
         let (mut best, mut moved_at) = ((0, u64::MAX), Instant::now());
         loop {
             let (level, statuses) = (self.level(), self.statuses(&nodes));

@@ -187,6 +187,8 @@ impl Machine {
             match self.take_up(entry.clone()) {
                 Ok(()) => self.blame.plead(&mut self.cx, entry),
                 Err(Refusal::BadSignature) => return Err(Rejected::Forged),
+                // Only an author that has staged an order's change carries it, so terms must end until there is one.
+                Err(_) if self.mempool.bars(&entry) => self.blame.take_plea(self.cx.now),
                 // It may be unchecked, and peers ban whoever passes on a forgery.
                 Err(_) => {}
             }

@@ -45,10 +45,8 @@ fn newcomers_behind_carrier_nat_join_after_a_change_that_was_given_up() {
     check_everywhere(&site, &[site.submit(0, "level=1")]);
 }
 
-/// All four vote, but `apply` wants a quorum to take the change over HTTP.
-#[test]
-#[should_panic(expected = "the gauge cannot be revoked")]
-fn known_issue_a_gauge_is_revoked_though_half_the_nodes_take_no_connections() {
+/// A valley in which all four vote, and two take no connections at their URLs.
+fn half_out_of_reach() -> Site {
     let mut site = pilot();
     for (node, http) in free_addresses(2).unwrap().into_iter().enumerate() {
         site.nodes[node] = None;
@@ -57,12 +55,26 @@ fn known_issue_a_gauge_is_revoked_though_half_the_nodes_take_no_connections() {
         site.start_node(node as u16);
     }
     site.wait_for_status(2, |it| it.protocol.voters.len() == 4);
+    site
+}
+
+#[test]
+fn a_gauge_is_revoked_though_half_the_nodes_take_no_connections() {
+    let site = half_out_of_reach();
     site.run("roster revoke gauge-7", "");
     site.run("roster sign --key holder-0.key --yes", "");
-    let output = site.output("roster apply --spare 0 --timeout 20s", "");
-    assert!(
-        output.status.success(),
-        "the gauge cannot be revoked: {}",
-        String::from_utf8_lossy(&output.stderr)
-    );
+    site.run("roster apply", "");
+    site.wait_for_status(2, |it| it.epoch == 2 && it.protocol.voters.len() == 4);
+}
+
+#[test]
+#[should_panic(expected = "the node cannot be added")]
+fn known_issue_a_node_is_added_though_half_the_nodes_take_no_connections() {
+    let mut site = half_out_of_reach();
+    let id = prepare_newcomer(&mut site);
+    site.start_node(id);
+    site.run(&format!("roster add node-{id}.toml"), "");
+    site.run("roster sign --key holder-0.key --yes", "");
+    let output = site.output("roster apply --spare 0 --timeout 10s", "");
+    assert!(output.status.success(), "the node cannot be added: {}", String::from_utf8_lossy(&output.stderr));
 }

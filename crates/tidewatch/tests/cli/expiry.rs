@@ -154,20 +154,61 @@ fn nodes_that_have_not_staged_a_change_learn_from_its_author_that_it_still_holds
     });
 }
 
-#[test]
-fn an_order_that_waits_out_a_stall_has_expired_with_its_change() {
+fn with_authority() -> Site {
     let mut site = Site::laid_out();
     site.valley = site.valley.clone().with_authority(&[1; 32], 1, None).unwrap();
     site.write("roster.toml", &site.valley.roster.to_toml());
-    site.start_all();
-    let expiry = UNIX_EPOCH.elapsed().unwrap().as_secs() + 25;
+    site
+}
+
+/// The staging and the order of a change that expires then.
+fn signed(site: &Site, expiry: u64) -> [Value; 2] {
     let text = Change::to(&site.valley.roster).to_text().and_then(|it| it.expiring_at(expiry)).unwrap();
     let terms = Successor::new(&site.valley.roster, &text).unwrap().terms;
     let [permit, order] = [Purpose::Stage, Purpose::Enact].map(|it| site.valley.order(it, terms).to_entry());
-    let staging = json!(Staging { text, permit });
+    [json!(Staging { text, permit }), json!(OrderSubmission { order })]
+}
+
+#[test]
+fn authors_that_have_not_staged_a_change_make_way_for_its_order() {
+    let mut site = with_authority();
+    site.start_all();
+    let [staging, order] = signed(&site, UNIX_EPOCH.elapsed().unwrap().as_secs() + 3600);
+    let authors = first_authors(&site.valley.roster.params());
+    let other = (0..4).find(|&node| authors.iter().all(|it| it.0 != node)).unwrap();
+    post(&site, other, path::STAGED, &staging);
+    post(&site, other, path::ORDER, &order);
+    // The lot decides whether this node wins one of the first three elections.
+    site.wait_for_status(other.into(), |it| it.epoch == 2 || it.protocol.terms.iter().all(|&it| it > 0));
+}
+
+/// Nothing in the valley knows the true time.
+#[test]
+#[should_panic(expected = "it is in force")]
+fn known_issue_a_change_expires_though_the_clocks_have_stood_still_in_a_blackout() {
+    let mut site = with_authority();
+    (0..4).for_each(|node| start_node_ahead(&mut site, node, -7200));
+    (0..4).for_each(|node| _ = site.wait_for_status(node, |it| it.condition == Condition::Healthy));
+    let [staging, order] = signed(&site, UNIX_EPOCH.elapsed().unwrap().as_secs() - 3600);
+    (0..4).for_each(|node| post(&site, node, path::STAGED, &staging));
+    post(&site, 0, path::ORDER, &order);
+    let until_ms = site.wait_for_status(0, |_| true).uptime_ms + 45_000;
+    assert_eq!(
+        site.wait_for_status(0, |it| it.epoch > 1 || it.uptime_ms > until_ms).epoch,
+        1,
+        "it is in force"
+    );
+}
+
+#[test]
+fn an_order_that_waits_out_a_stall_has_expired_with_its_change() {
+    let mut site = with_authority();
+    site.start_all();
+    let expiry = UNIX_EPOCH.elapsed().unwrap().as_secs() + 25;
+    let [staging, order] = signed(&site, expiry);
     (0..4).for_each(|node| post(&site, node, path::STAGED, &staging));
     (2..4).for_each(|node| site.node(node).signal(Signal::STOP));
-    post(&site, 0, path::ORDER, &json!(OrderSubmission { order }));
+    post(&site, 0, path::ORDER, &order);
     // Log time may lag by a period or two.
     eventually(
         || "the expiry".into(),
