@@ -83,7 +83,7 @@ So the slow `dark-sites` did not recur, and **the last node catches up no sooner
 
 ## Long paths pay for it
 
-An independent test of the finished change found a regression, which is open. All our trials had paths of 5 to 25 ms, where a round takes a third of a second. We had reckoned the cost of a needless resumption in rounds, and long paths make each of those take seconds.
+An independent test of the finished change found a regression. All our trials had paths of 5 to 25 ms, where a round takes a third of a second. We had reckoned the cost of a needless resumption in rounds, and long paths make each of those take seconds.
 
 | A cut of 4 s between sites, with no cap. One run each | Before | After |
 |---|--:|--:|
@@ -94,6 +94,26 @@ An independent test of the finished change found a regression, which is open. Al
 On paths of 5 to 25 ms it costs 1.5 s. By the code, a stall alone holds the rounds and shrinks the vertices, and those grow by the round, not by the second.
 The likely cure is to keep the common start and to end it on evidence. Authors survey meanwhile, so one that finds no queue in two surveys could write at full size at once, and large vertices already end the resumption for all.
 A backlog too small for those would need a further sign, and the held rounds of long paths might overlap as far as the least round trip explains. Neither is tried, and both must still pass `full-backhauls`, which has 1 s to spare.
+
+## Late replies on long paths
+
+We took another way, which leaves short paths as they were. Where most sites are 60 ms away or more, a stall counts only if replies from other sites came late in it, for half a second or longer. A cut loses replies and delays none, and those that a pause holds up all come at once.
+
+| Option | Verdict |
+|---|---|
+| End the resumption once authors find no queue | A backhaul that has just widened has none either, and that is when the backlog fills it again |
+| No resumption after a stall in which no quorum was heard | Among 1,000 nodes, one node seldom hears every site in 2 s even with no cut |
+| Count a stall only after a dozen round trips | Cures a cut of 4 s, and not one of 20 s |
+| Ask for late replies on all paths | Nodes that get few replies would disagree, and a needless resumption costs short paths only 1.5 s |
+
+| Simulated, one run each | `48088cfe` | A stall alone | With late replies |
+|---|--:|--:|--:|
+| 49 nodes, 300 to 400 ms each way, a cut of 4 s: p99 | 10.4 s | 15.2 s | **8.9 s** |
+| The same with 550 to 650 ms | 18.3 s | 31.2 s | **17.2 s** |
+| 52 nodes, 40 to 120 ms, two cuts | 6.2 s | 11.4 s | **5.8 s** |
+| `full-backhauls` on 130 nodes, 40 to 80 ms: p99 from 10 s after the links are wide | 2.8 s | 1.4 s | **1.4 s** |
+
+It has not been run on 1,000 nodes with long paths.
 
 ## What is left
 

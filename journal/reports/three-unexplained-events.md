@@ -18,6 +18,13 @@ That is a fault of the script, and we cannot tell whether it was the one. No nod
 
 That was a trial build with no checker threads, and it is gone. Two overloads with all nodes on one core ended no node.
 
+## Two later events
+
+Two of four nodes were once paused for 32 s, and there was no quorum for 50 s afterwards. The script's shell had ended meanwhile, and eight repeats under `setsid` resumed at once. That fits the paused node above, since a node does not catch SIGHUP.
+We read the start, the fence and the judging of a node that is behind. A pause leads into none of their waits of a minute, which take a reboot. The folder was not kept, so this stays a guess.
+
+A wiped node that fetched nothing for a minute fits [declines that used up a fetch's share](../bugs/bug-declines-use-up-a-fetchs-share.md), where one stood still for 53 and 65 s. Its run was not repeated.
+
 ## What the harnesses keep
 
 `tidewatch-load` deleted the nodes' messages and data whatever had happened. If a node has ended by itself, it now prints how, and keeps the folder. Its nodes print backtraces.

@@ -591,3 +591,15 @@ fn a_hub_knows_that_all_hang_on_it_and_a_full_mesh_asks_for_no_maps() {
     let now = full.now;
     assert!(!full.mesh(0).refresh(now) && full.mesh(0).frailty(&voters, 3, now) == Frailty::default());
 }
+
+/// Only every fifth datagram crosses between the first two of four nodes.
+#[test]
+#[should_panic(expected = "they keep to the bad link")]
+fn known_issue_nodes_go_round_a_direct_link_that_barely_works() {
+    let crossed = [0; 2].map(std::cell::Cell::new);
+    let mut net = Net::new(4, 1, move |from, to| {
+        from + to != 1 || crossed[from].replace(crossed[from].get() + 1_u32).is_multiple_of(5)
+    });
+    net.run(10_000);
+    assert!(net.run(2000) > 0.8, "they keep to the bad link");
+}

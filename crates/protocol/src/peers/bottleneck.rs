@@ -19,6 +19,7 @@ use rand::seq::IndexedRandom;
 use tidewatch_proof::{NodeId, Params, Sites};
 
 use crate::peers::absences::Absences;
+use crate::peers::late_replies::LateReplies;
 use crate::tuning::*;
 use crate::{SharedQueue, Time};
 
@@ -43,6 +44,7 @@ pub(crate) struct Bottleneck {
     drained_at: Time,
     /// Whether any reply has been held up since the last wide survey.
     has_sign: bool,
+    late_replies: LateReplies,
 }
 
 struct Place {
@@ -162,6 +164,7 @@ impl Bottleneck {
             found_at: Time::ZERO,
             drained_at: Time::ZERO,
             has_sign: false,
+            late_replies: LateReplies::default(),
         }
     }
 
@@ -174,6 +177,14 @@ impl Bottleneck {
     /// and those would be out of step with the rest.
     pub(crate) fn is_large(&self) -> bool {
         self.place_of.len() > SURVEYING_NODES_MAX
+    }
+
+    /// Whether the valley should [resume](crate::peers::throttle) from a stall that began then. That costs some rounds, which on short
+    /// paths is less than a full link that goes unseen. On long ones each takes seconds, so a stall alone is no reason.
+    pub(crate) fn may_explain_stall(&self, since: Time) -> bool {
+        let known = || self.places.iter().filter(|place| place.least != Time::MAX);
+        let is_long = 2 * known().filter(|place| place.least >= LONG_PATH).count() > known().count();
+        self.has_sites() && (!is_long || self.late_replies.have_come_since(since))
     }
 
     /// Whether more than f nodes may be held up, by the few that are known to be.
@@ -290,6 +301,7 @@ impl Bottleneck {
         // A place's first reply may have waited too.
         let is_doubtful = place.least == Time::MAX && is_held == Some(true);
         place.least = if is_doubtful { before.max(after).unwrap_or(trip) * 3 } else { place.least.min(trip) };
+        self.late_replies.note(trip, place.least, now);
         let is_held = is_held.map(|is_held| is_held && trip >= place.least + SHARED_QUEUE_MIN / 2);
         self.has_sign |= !speaks_for_all && is_held == Some(true) && trip >= place.least + SHARED_QUEUE_MIN;
         let held = match is_held.filter(|_| speaks_for_all) {

@@ -8,6 +8,7 @@ pub(crate) mod bottleneck;
 pub(crate) mod budget;
 pub(crate) mod congestion;
 pub(crate) mod inflow;
+pub(crate) mod late_replies;
 pub(crate) mod outbox;
 pub mod schedule;
 pub(crate) mod shares;

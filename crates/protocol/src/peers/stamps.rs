@@ -2,6 +2,9 @@
 //!
 //! A round fills a thin link's queue within a fifth of a second, and probes are too few to show that in time. So in a small
 //! valley, datagrams with room end with a [`Stamp`]. A short queue delays nothing, and shows in the stamps that go missing.
+//!
+//! A stranger can replay stamps, which then seem to have many missing between them. But a peer's numbers, its clock and this
+//! node's all run together, and a replay breaks that *series*. Only what an unbroken one has shown for some seconds slows the log.
 
 use tidewatch_proof::NodeId;
 
@@ -30,6 +33,24 @@ struct Exchange {
     lost: u64,
     /// What its last stamp said of a queue.
     is_queued: bool,
+    /// The clock in that stamp.
+    clock_ms: Option<u16>,
+    /// The bits of `lost` from before the present series was believed, and when it is.
+    doubted: u64,
+    believed_at: Time,
+}
+
+impl Exchange {
+    /// Whether the peer can have made this stamp and the last in one run, in either order.
+    fn is_in_series(&self, stamp: Stamp, now: Time) -> bool {
+        let Some(clock_ms) = self.clock_ms else { return true };
+        let passed_ms = (now - self.heard.1).as_millis() as i64;
+        let skew_ms = stamp.clock_ms.wrapping_sub(clock_ms).wrapping_sub(passed_ms as u16).cast_signed();
+        let (ran_ms, ahead) = (passed_ms + i64::from(skew_ms), stamp.number.wrapping_sub(self.heard.0));
+        let made = if ran_ms < 0 { ahead.wrapping_neg() } else { ahead };
+        Time::from_millis(skew_ms.unsigned_abs().into()) <= STAMP_SKEW_MAX
+            && STAMP_PAUSE * made.into() <= Time::from_millis(ran_ms.unsigned_abs() + 1)
+    }
 }
 
 impl Stamps {
@@ -60,6 +81,9 @@ impl Stamps {
     /// Counts a peer's stamp, and those that it shows to be lost. Returns whether it is new.
     pub(crate) fn count(&mut self, from: NodeId, stamp: Stamp, now: Time) -> bool {
         let Some(exchange) = self.peers.get_mut(from.index()) else { return false };
+        if !exchange.is_in_series(stamp, now) {
+            (exchange.doubted, exchange.believed_at) = (u64::MAX, now + SERIES_BELIEVED_AFTER);
+        }
         let missed = stamp.number.wrapping_sub(exchange.heard.0).wrapping_sub(1).cast_signed();
         // It is a copy, or has been overtaken. A peer that has restarted is believed again after a silence.
         if missed < 0 && now < exchange.heard.1 + SURVEY_EVERY {
@@ -68,7 +92,10 @@ impl Stamps {
         // One outage must not pass for an overflow.
         let missed = missed.clamp(0, STAMPS_LOST[0] as i8 / 2);
         exchange.lost = ((exchange.lost << missed) | ((1 << missed) - 1)) << 1;
+        exchange.doubted =
+            if now < exchange.believed_at { u64::MAX } else { exchange.doubted << (missed + 1) };
         (exchange.heard, exchange.is_queued) = ((stamp.number, now), stamp.is_queued);
+        exchange.clock_ms = Some(stamp.clock_ms);
         true
     }
 
@@ -104,7 +131,10 @@ impl Stamps {
 
     /// The peers that tell of one.
     pub(crate) fn queued_peers(&self, now: Time) -> Vec<NodeId> {
-        self.heard(now).filter(|(it, _)| it.is_queued).map(|(_, peer)| peer).collect()
+        self.heard(now)
+            .filter(|(it, _)| it.is_queued && now >= it.believed_at)
+            .map(|(_, peer)| peer)
+            .collect()
     }
 
     fn heard(&self, now: Time) -> impl Iterator<Item = (&Exchange, NodeId)> {
@@ -114,9 +144,8 @@ impl Stamps {
     /// The peers of whose stamps more are lost than any promise allows for, while some other peer's arrive.
     pub(crate) fn dropped(&self, now: Time) -> impl Iterator<Item = NodeId> {
         let is_shared = self.heard(now).any(|(it, _)| it.lost.count_ones() < STAMPS_LOST[0]);
-        let dropped =
-            self.heard(now).filter(move |(it, _)| is_shared && it.lost.count_ones() > STAMPS_LOST[1]);
-        dropped.map(|(_, peer)| peer)
+        let overflows = |it: &Exchange| (it.lost & !it.doubted).count_ones() > STAMPS_LOST[1];
+        self.heard(now).filter(move |(it, _)| is_shared && overflows(it)).map(|(_, peer)| peer)
     }
 }
 

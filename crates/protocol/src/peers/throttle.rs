@@ -7,6 +7,7 @@
 //! Most nodes of a large valley never measure the queue, and new authors are drawn from those. But all see the log stall. So
 //! such a valley *resumes* from any stall behind the throttle, as TCP does after a timeout, or its backlog would fill the links
 //! again. That ends once the certified vertices show that the backlog is gone, or that they have grown as large as they may.
+//! On long paths it costs too much for a guess, and takes [late replies](crate::peers::late_replies) too.
 
 use crate::Time;
 use crate::tuning::*;

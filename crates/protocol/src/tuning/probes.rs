@@ -56,6 +56,12 @@ pub(crate) const STAMP_PAUSE: Duration = Duration::from_millis(40);
 /// promises allow for 13.
 pub(crate) const STAMPS_LOST: [u32; 2] = [20, 35];
 
+/// One stamp takes at most this much longer on its way than the next, unless a node has paused or either is a replay.
+pub(crate) const STAMP_SKEW_MAX: Duration = Duration::from_secs(2);
+
+/// A series of stamps is believed once it has gone on for this long. A true stamp breaks a series of replays by then.
+pub(crate) const SERIES_BELIEVED_AFTER: Duration = Duration::from_secs(4);
+
 /// About how long the losses of a slow spell or an outage stay among a peer's last 64 stamps.
 pub(crate) const STAMPS_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 
@@ -102,6 +108,10 @@ pub(crate) const THROTTLED_FOR: Duration = Duration::from_secs(30);
 
 /// A valley of surveyed sites resumes behind the throttle once its log has stalled for this long, and until as long after that or any backlog.
 pub(crate) const RESUMING_FOR: Duration = Duration::from_secs(3);
+
+/// From this round trip on, it does so only if replies from other sites have come late, and so many more than came promptly.
+pub(crate) const LONG_PATH: Duration = Duration::from_millis(60);
+pub(crate) const LATE_REPLIES_LEAD: u8 = 3;
 
 /// A throttled round waits this long at most for each unsealed one before it, up to three.
 pub(crate) const THROTTLED_WAIT_MAX: Duration = Duration::from_secs(1);

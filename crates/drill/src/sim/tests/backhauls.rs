@@ -243,13 +243,12 @@ fn known_issue_backhauls_that_narrow_slow_a_large_valley_and_do_not_stop_it() {
     assert!(report.longest_stall_ms < 3000, "a promise of time is missed: {report}");
 }
 
-/// No link has a cap. On paths of 300 ms, one round at a time then makes the recovery take four times as long.
+/// No link has a cap. On paths of 300 ms, one round at a time made the recovery take four times as long.
 #[test]
-#[should_panic(expected = "a cut has throttled them")]
-fn known_issue_a_cut_between_sites_throttles_no_node_once_it_has_healed() {
+fn a_cut_between_sites_throttles_no_node_once_it_has_healed() {
     let rest = "load.sensors = 50\nnetwork = { loss = 0.15, sites = 4, delay_ms = [100, 200] }
         event = [{ at = 1, do = 'cut', nodes = 'reach:0-0.5', for = 5 }]";
     let (report, throttled) = watched(&scenario(49, 12, rest));
-    assert!(report.passed, "this is no known issue: {report}");
+    assert!(report.passed, "{report}");
     assert_eq!(throttled, 0, "a cut has throttled them");
 }
