@@ -48,10 +48,12 @@ fn newcomers_behind_carrier_nat_join_after_a_change_that_was_given_up() {
 /// A valley in which all four vote, and two take no connections at their URLs.
 fn half_out_of_reach() -> Site {
     let mut site = pilot();
-    for (node, http) in free_addresses(2).unwrap().into_iter().enumerate() {
+    for (node, http) in free_addresses(2).expect("free ports").into_iter().enumerate() {
         site.nodes[node] = None;
         let path = site.path(&format!("node-{node}/node.toml"));
-        Config { http, ..Config::load(&path).unwrap() }.save(&path).unwrap();
+        Config { http, ..Config::load(&path).expect("a sound config") }
+            .save(&path)
+            .expect("room on the disk");
         site.start_node(node as u16);
     }
     site.wait_for_status(2, |it| it.protocol.voters.len() == 4);

@@ -156,15 +156,16 @@ fn nodes_that_have_not_staged_a_change_learn_from_its_author_that_it_still_holds
 
 fn with_authority() -> Site {
     let mut site = Site::laid_out();
-    site.valley = site.valley.clone().with_authority(&[1; 32], 1, None).unwrap();
+    site.valley = site.valley.clone().with_authority(&[1; 32], 1, None).expect("a sound valley");
     site.write("roster.toml", &site.valley.roster.to_toml());
     site
 }
 
 /// The staging and the order of a change that expires then.
 fn signed(site: &Site, expiry: u64) -> [Value; 2] {
-    let text = Change::to(&site.valley.roster).to_text().and_then(|it| it.expiring_at(expiry)).unwrap();
-    let terms = Successor::new(&site.valley.roster, &text).unwrap().terms;
+    let text =
+        Change::to(&site.valley.roster).to_text().and_then(|it| it.expiring_at(expiry)).expect("it is short");
+    let terms = Successor::new(&site.valley.roster, &text).expect("it is sound").terms;
     let [permit, order] = [Purpose::Stage, Purpose::Enact].map(|it| site.valley.order(it, terms).to_entry());
     [json!(Staging { text, permit }), json!(OrderSubmission { order })]
 }
