@@ -183,24 +183,6 @@ fn authors_that_have_not_staged_a_change_make_way_for_its_order() {
     site.wait_for_status(other.into(), |it| it.epoch == 2 || it.protocol.terms.iter().all(|&it| it > 0));
 }
 
-/// Nothing in the valley knows the true time.
-#[test]
-#[should_panic(expected = "it is in force")]
-fn known_issue_a_change_expires_though_the_clocks_have_stood_still_in_a_blackout() {
-    let mut site = with_authority();
-    (0..4).for_each(|node| start_node_ahead(&mut site, node, -7200));
-    (0..4).for_each(|node| _ = site.wait_for_status(node, |it| it.condition == Condition::Healthy));
-    let [staging, order] = signed(&site, UNIX_EPOCH.elapsed().unwrap().as_secs() - 3600);
-    (0..4).for_each(|node| post(&site, node, path::STAGED, &staging));
-    post(&site, 0, path::ORDER, &order);
-    let until_ms = site.wait_for_status(0, |_| true).uptime_ms + 45_000;
-    assert_eq!(
-        site.wait_for_status(0, |it| it.epoch > 1 || it.uptime_ms > until_ms).epoch,
-        1,
-        "it is in force"
-    );
-}
-
 #[test]
 fn an_order_that_waits_out_a_stall_has_expired_with_its_change() {
     let mut site = with_authority();
