@@ -50,6 +50,20 @@ impl Disk {
 
     /// Each sector that was not synced ends up old or new. If it `scrambles`, a changed byte may become anything.
     pub(crate) fn cut_power(&self, dice: &mut StdRng, scrambles: bool) {
+        self.cut_power_by(dice, |old, new, dice| tear(old, new, dice, scrambles));
+    }
+
+    /// Each byte that was written over and not synced ends up neither old nor new.
+    pub(crate) fn cut_power_at_worst(&self, dice: &mut StdRng) {
+        self.cut_power_by(dice, |mut old, new, _| {
+            for (old, &new) in old.iter_mut().zip(new).filter(|(old, new)| old != new) {
+                *old = (0..3).find(|it| ![*old, new].contains(it)).expect("one of three is neither");
+            }
+            old
+        });
+    }
+
+    fn cut_power_by(&self, dice: &mut StdRng, tear: impl Fn(Vec<u8>, &[u8], &mut StdRng) -> Vec<u8>) {
         let (present, read) =
             (self.hold_files(), |name: &str| fs::read(self.synced.join(name)).unwrap_or_default());
         let names = if dice.random() { self.names().into() } else { read(&inode(&self.folder)) };
@@ -57,7 +71,7 @@ impl Disk {
         let mut survivors = Vec::new();
         for (inode, name) in names.lines().filter_map(|line| line.split_once(' ')) {
             let held = format!("held-{inode}");
-            survivors.push((name, tear(read(inode), &read(&held), dice, scrambles), self.synced.join(held)));
+            survivors.push((name, tear(read(inode), &read(&held), dice), self.synced.join(held)));
         }
         present.iter().for_each(|file| fs::remove_file(file).expect("it is ours"));
         for (name, content, held) in survivors {

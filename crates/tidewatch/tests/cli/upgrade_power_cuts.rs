@@ -2,6 +2,7 @@
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use serde_json::Value;
 
 use crate::harness::{Program, Site, eventually};
 use crate::power::Disk;
@@ -11,14 +12,23 @@ use crate::upgrades::{assert_goes_on_whole, killed};
 fn cut(site: &Site, node: usize, disk: &Disk, moments: u32, dice: &mut StdRng) -> bool {
     let command = site.command(&format!("node --config node-{node}/node.toml"));
     let mut running = Program::spawn(&mut disk.until(moments, command));
-    let answers = || ureq::get(format!("http://{}/v1/status", site.address(node))).call().is_ok();
-    let has_answered = eventually(
-        || "a cut".into(),
-        || if running.has_ended() { Some(false) } else { answers().then_some(true) },
-    );
+    let status = || {
+        let answer = ureq::get(format!("http://{}/v1/status", site.address(node))).call().ok()?;
+        serde_json::from_reader::<_, Value>(answer.into_body().into_reader()).ok()
+    };
+    let status =
+        eventually(|| "a cut".into(), || if running.has_ended() { Some(None) } else { status().map(Some) });
     assert_eq!(running.kill(), None, "{:#?}", running.lines());
-    disk.cut_power(dice, true);
-    has_answered
+    // Its peers would later make up for that loss, and so hide it.
+    let is_lost = status.as_ref().is_some_and(|it| it["protocol"]["journal_lost"] != false);
+    assert!(!is_lost, "the journal is lost: {:#?}", running.lines());
+    // An even moment is just before a sync, when most is at stake.
+    if moments.is_multiple_of(2) {
+        disk.cut_power_at_worst(dice);
+    } else {
+        disk.cut_power(dice, true);
+    }
+    status.is_some()
 }
 
 /// Each moment of a first start strikes one node of a fresh valley, and a second cut then strikes its recovery.
@@ -30,6 +40,7 @@ fn upgrade_through_power_cuts(release: &str) {
             let disk = Disk::new(&site, &format!("node-{node}/data"));
             is_past_the_start &= cut(&site, node, &disk, moments, dice);
             cut(&site, node, &disk, dice.random_range(0..=moments), dice);
+            assert!(cut(&site, node, &disk, 1_000_000, dice));
         }
         println!("the power was cut at the moments from {first}");
         assert_goes_on_whole(site, 4);

@@ -131,7 +131,11 @@ pub(crate) fn killed(release: &str) -> Site {
 /// Starts so many nodes of a [`killed`] valley, and the rest once those have saved its gauge's spool.
 #[cfg(test)]
 pub(crate) fn assert_goes_on_whole(mut site: Site, first: u16) {
-    (0..first).for_each(|node| site.start_node(node));
+    if first == 4 {
+        site.start_all();
+    } else {
+        (0..first).for_each(|node| site.start_node(node));
+    }
     site.run("gauge --key sensors/0.key --spool spool", "0.5\n");
     (first..4).for_each(|node| site.start_node(node));
     let last: Value = site.run("tail --once -n 1 --json", "").parse().unwrap();
