@@ -46,3 +46,4 @@ These are reviews, checks and figures. Each is true of the commits that it names
 | [planted-bugs-of-2-0](planted-bugs-of-2-0.md) | Do the tests of 2.0 still catch the planted bugs, and why were five missed? |
 | [where-the-time-goes](where-the-time-goes.md) | Where does the time go among 1,000 real nodes, in calm and in trouble, before and after the cures? |
 | [reading-of-the-cures-for-trouble](reading-of-the-cures-for-trouble.md) | Do the cheaper signatures, hashes and shards change any result, and are the tests that the cures changed as strict? |
+| [weakened-tests-restored](weakened-tests-restored.md) | Which weakened tests are as strict as they were, and what do the audit's new plans catch? |
