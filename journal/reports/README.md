@@ -47,3 +47,4 @@ These are reviews, checks and figures. Each is true of the commits that it names
 | [where-the-time-goes](where-the-time-goes.md) | Where does the time go among 1,000 real nodes, in calm and in trouble, before and after the cures? |
 | [reading-of-the-cures-for-trouble](reading-of-the-cures-for-trouble.md) | Do the cheaper signatures, hashes and shards change any result, and are the tests that the cures changed as strict? |
 | [weakened-tests-restored](weakened-tests-restored.md) | Which weakened tests are as strict as they were, and what do the audit's new plans catch? |
+| [reading-of-the-third-fixes](reading-of-the-third-fixes.md) | Are the tests that changed after `7c0900c6` as strict, or is the new behaviour right? |
