@@ -8,6 +8,7 @@ mod leap;
 mod listing;
 mod names;
 mod out_of_reach;
+mod succession;
 mod survey;
 mod trail;
 
