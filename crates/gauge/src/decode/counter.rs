@@ -7,7 +7,7 @@ use tidewatch_proof::{Kind, Measurement};
 use super::value::ValueRule;
 
 /// A row that is dated further ahead of the gauge's clock may be misdated, and the rows before it new.
-const AHEAD_MS_MAX: u64 = 24 * 3_600_000;
+pub(super) const AHEAD_MS_MAX: u64 = 24 * 3_600_000;
 /// A pause that ends so far ahead of the clock may be a wrong date.
 const CLOCKS_APART_MS_MAX: u64 = 120_000;
 /// So much rain in one row, just after a counter has fallen or failed, is more likely the counter's return.

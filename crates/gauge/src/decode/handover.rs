@@ -69,9 +69,17 @@ impl Decoder {
         self.state.added.counted_from = [0, 1].map(|at| if now[at] == 0 { then[at] } else { now[at] });
     }
 
-    /// The times of the first and the last total of rain that this state has counted.
-    pub(crate) fn rain_counted_in(state: &[u8]) -> Option<(u64, u64)> {
-        State::load(state, Self::fingerprint_of(state)?).counters.get(&Kind::RAIN).map(|it| it.counted_ms)
+    /// The times of the first and the last total of rain that this state has counted: as one pair, or as two if its clock
+    /// has been set between them.
+    pub(crate) fn rain_counted_in(state: &[u8]) -> Vec<(u64, u64)> {
+        let state = State::load(state, Self::fingerprint_of(state).unwrap_or(0));
+        let Some((first, last)) = state.counters.get(&Kind::RAIN).map(|it| it.counted_ms) else {
+            return Vec::new();
+        };
+        match state.added.clock_leap_ms {
+            (from, to) if first <= from && from < to && to <= last => vec![(first, from), (to, last)],
+            _ => vec![(first, last)],
+        }
     }
 
     /// Holds it to the names that these states have had, whatever their fields. The later of two holds.

@@ -35,6 +35,7 @@ mod senml;
 mod sent_again;
 mod state;
 mod station;
+mod stretch;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -61,6 +62,7 @@ pub(crate) use self::oversize::Oversize;
 use self::section::Section;
 pub use self::state::STATE_BYTES_MAX;
 use self::state::State;
+pub(crate) use self::stretch::Stretches;
 
 /// A line, a message or a whole document.
 #[derive(Debug, Clone, Copy)]
@@ -183,23 +185,26 @@ impl Decoder {
             self.state.forget_instrument(self.subscription);
         }
         self.state.added.preamble.mind(&self.declaration);
-        let decoded = Decoded::default();
-        let mut pass = Pass {
-            declaration: &self.declaration,
-            state: &mut self.state,
-            record,
-            decoded,
-            has_dated: false,
-            has_wildcard: self.has_wildcard,
-            names: Vec::new(),
-            frame: None,
-        };
+        let mut pass = self.pass(record);
         pass.read_bytes(record.bytes);
         let decoded = pass.end();
         if decoded.rows.iter().any(|row| !row.is_dated) {
             self.state.retained.note(&record);
         }
         decoded
+    }
+
+    fn pass<'a>(&'a mut self, record: Record<'a>) -> Pass<'a> {
+        Pass {
+            declaration: &self.declaration,
+            state: &mut self.state,
+            record,
+            decoded: Decoded::default(),
+            has_dated: false,
+            has_wildcard: self.has_wildcard,
+            names: Vec::new(),
+            frame: None,
+        }
     }
 
     /// Decodes what follows the last newline of an input that has ended.

@@ -154,7 +154,7 @@ pub struct Row {
     pub is_dated: bool,
     /// Whether its frame number shows that it repeats no row just before it. This is not stored.
     pub is_new_frame: bool,
-    /// Why it may be another station's. This is stored as a gap on either side of it.
+    /// Why it may be another station's. The spool signs a gap on either side of it, and keeps no reason.
     pub doubt: Option<String>,
 }
 
@@ -262,6 +262,12 @@ pub enum BadInput {
          wrong, have officers correct them"
     )]
     LoggedOtherwise,
+    /// They may be another station's, and were too old to be signed as readings.
+    #[error(
+        "they are in doubt, which an import cannot show: if they are this station's, declare its names in `station` or the \
+         changed field in `remarks`, and give them again with --import"
+    )]
+    OldAndDoubted,
     /// It was stored as it came, and fails its checksum.
     #[error("it is damaged on the disk, so its rows may be missing from the log")]
     Damaged,

@@ -17,6 +17,7 @@ use super::preamble::Preamble;
 use super::sdi12::{Commands, Exchange};
 use super::section::Section;
 use super::sent_again::Seen;
+use super::stretch::First;
 use super::table::{Table, Titles};
 use super::time::Paces;
 use super::totals::History;
@@ -116,6 +117,10 @@ pub(super) struct Added {
     /// The day since 1970 of the last dated row.
     last_day: u16,
     pub(super) paces: Paces,
+    /// The times of two totals of rain that followed each other, and were too far apart for one clock.
+    pub(super) clock_leap_ms: (u64, u64),
+    #[borsh(skip)]
+    pub(super) first_totals: BTreeMap<Kind, First>,
 }
 
 impl State {
@@ -146,6 +151,8 @@ impl State {
         (self.counters, self.added.doubts) = (other.counters, other.added.doubts);
         (self.added.counted_in, self.added.counted_from) = (other.added.counted_in, other.added.counted_from);
         (self.added.histories, self.added.counted_by) = (other.added.histories, other.added.counted_by);
+        (self.added.clock_leap_ms, self.added.first_totals) =
+            (other.added.clock_leap_ms, other.added.first_totals);
     }
 
     pub(super) fn note_date(&mut self, time_ms: Option<u64>) {

@@ -55,6 +55,7 @@ impl Pass<'_> {
             }
             counters.insert(kind, Counter::new(value, at_ms));
             added.histories.insert(kind, History { rising_since_ms: at_ms, peak: value });
+            self.state.note_first(total);
             self.decoded.lose(kind, time_ms, Missing::Rain);
             return Ok(None);
         };
@@ -79,6 +80,7 @@ impl Pass<'_> {
         }
         let is_reset =
             value < last && self.is_reset_due(kind, last_ms.saturating_sub(LATE_RESET_MS)..at_ms + 1);
+        self.state.note_pause(kind, last_ms..at_ms, self.record.now_ms);
         let added = &mut self.state.added;
         let step = match code.filter(|_| !counter.is_just_below(value)) {
             Some(code) => Err(failure_code(code)),

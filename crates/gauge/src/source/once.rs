@@ -10,10 +10,13 @@ use super::lines::Lines;
 use super::past::Divided;
 use super::{Outlet, name_of};
 use crate::arrival::{Age, Arrival};
-use crate::decode::Declaration;
+use crate::decode::{Declaration, Stretches};
 use crate::delivery::{Delivery, Message, Progress, Rows, Saved};
 use crate::source::read_at::read_at;
-use crate::{Notice, blocking, now_ms};
+use crate::{Notice, blocking, encode, now_ms};
+
+/// No cursor of an input begins with it.
+const STRETCHES: u8 = 0xfd;
 
 /// A driver's file is a new measurement each time that it is read, and shows that by a false length.
 pub(super) fn is_drivers(file: &File) -> io::Result<bool> {
@@ -69,7 +72,16 @@ pub(super) async fn import(
     let mut lines = Lines::new(declaration, &decoder.state(), Line::default());
     lines.begin();
     let (mut has_told_counted, mut has_told_present) = (false, false);
-    read_on(blocking(open).await?, lines, outlet, |rows, _, _| {
+    read_on(blocking(open).await?, lines, outlet, |mut rows, _, lines| {
+        let mut progress = Progress::default();
+        if rows.ends_input && lines.decoder.has_counter() {
+            let key = input_id("the stretches of imports");
+            let stored = saved.cursors.get(&key).and_then(|it| it.strip_prefix(&[STRETCHES]));
+            let mut stretches: Stretches =
+                stored.and_then(|it| borsh::from_slice(it).ok()).unwrap_or_default();
+            rows.rows.extend(stretches.join(&lines.decoder, now_ms()));
+            progress.cursor = Some((key, Some(encode(&(STRETCHES, stretches)))));
+        }
         let Divided { old, mut present, counted } = saved.live.divide(rows, now_ms());
         let first = present.rows.first().map(|row| row.sample.time());
         let notices = [
@@ -79,8 +91,9 @@ pub(super) async fn import(
         present.ends_input = old.ends_input;
         let has_present =
             !present.rows.is_empty() || !present.losses.is_empty() || has_told_present && old.ends_input;
-        let parts = has_present.then_some(present).into_iter().chain([old]);
-        let messages = parts.map(|rows| Delivery::Message(Message::new(rows, Progress::default())));
+        let parts =
+            has_present.then_some((present, Progress::default())).into_iter().chain([(old, progress)]);
+        let messages = parts.map(|(rows, progress)| Delivery::Message(Message::new(rows, progress)));
         notices.into_iter().flatten().map(Delivery::Notice).chain(messages).collect()
     })
     .await

@@ -50,6 +50,8 @@ pub(crate) struct Known {
     first_ms: Option<u64>,
     /// The times of rows that are forgotten, cannot be read, or may have left the log.
     unsure: Vec<Span>,
+    /// The times of those rows that are sure, and may have been stored in doubt and then skipped.
+    cleared: BTreeSet<u64>,
     now_ms: u64,
 }
 
@@ -79,6 +81,10 @@ impl Known {
         let (first_ms, digits) = (state.hot.dated.map(|span| span.first), state.hot.digits.clone());
         let mut known = Self { unsure, first_ms, digits, now_ms, ..Self::default() };
         known.expect(rows.clone());
+        if let Some(span) = state.hot.withheld {
+            let sure = rows.clone().flat_map(|it| &it.rows).filter(|row| row.doubt.is_none());
+            known.cleared.extend(sure.map(|row| row.sample.time_ms).filter(|&it| span.contains(it)));
+        }
         let reach_ms = terms.period_ms.filter(|_| !terms.holds_lost).map_or(0, RainTerms::memory_ms);
         for (leaf, span) in state.cold.leaves.iter().filter_map(|leaf| Some((leaf, leaf.dated?))) {
             if known
@@ -215,7 +221,11 @@ impl Known {
     }
 
     fn note(&mut self, rows: &[Stored]) {
-        rows.iter().filter(|row| row.date().is_some()).for_each(|row| self.note_values(&row.0.sample));
+        for Stored(row) in rows.iter().filter(|row| row.0.is_dated) {
+            if row.doubt.is_none() || !self.cleared.contains(&row.sample.time_ms) {
+                self.note_values(&row.sample);
+            }
+        }
     }
 
     fn note_values(&mut self, sample: &Sample) {

@@ -2,27 +2,28 @@
 //!
 //! They are [set back](super::later), so that nothing waits for them, and are [looked for](crate::look_up) in the log before
 //! they get numbers. Those that it has are only remembered. While it cannot be read they wait, since silence is no answer.
+//!
+//! A value that differs from the log's for its date may be the same digits under a conversion that only the lost spool knew.
+//! So it is signed only if this spool has had the log's value too, and is otherwise skipped.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::{Range, RangeInclusive};
 
-use tidewatch_proof::{Kind, Measurement, Reading};
+use tidewatch_proof::{Measurement, Reading};
 
-use super::Spool;
 use super::dated::key;
-use super::rows::Leaf;
+use super::rows::{Leaf, Span, Stored};
 use super::state::{Inherited, State};
 use super::take::refuse;
-use crate::decode::{BadInput, Sample};
+use super::{Spool, is_full};
+use crate::decode::{BadInput, Row, Sample};
 use crate::delivery::{Delivery, Message, Progress, Rows};
 use crate::{Notice, digest, encode};
 
-/// If so many values of a kind differ from the log's for their dates, the lost spool has likely had another conversion.
-const OTHERS_MIN: usize = 3;
 /// The bits of a mark that stand for a value. The others stand for its date and its kind.
 const VALUE_BITS: u64 = (1 << 24) - 1;
-/// About the most that is kept of the rows with such values.
+/// About the most that is kept of the rows that are skipped.
 const KEPT_BYTES_MAX: usize = 1 << 20;
 
 /// The marks of the values that the log has.
@@ -39,17 +40,14 @@ impl Logged {
         }
     }
 
-    fn has(&self, reading: &Reading) -> bool {
-        reading.values().iter().all(|it| self.0.contains(&mark(reading.time_ms, it)))
+    fn has(&self, time_ms: u64, value: &Measurement) -> bool {
+        self.0.contains(&mark(time_ms, value))
     }
 
-    /// The kinds of which it has only other values for that date.
-    fn others(&self, reading: &Reading) -> Vec<Kind> {
-        let differs = |it: &&Measurement| {
-            let own = mark(reading.time_ms, it);
-            !self.0.contains(&own) && self.0.range(own & !VALUE_BITS..=own | VALUE_BITS).next().is_some()
-        };
-        reading.values().iter().filter(differs).map(|it| it.kind).collect()
+    /// Whether it has any value for this one's date and kind.
+    fn has_place_of(&self, time_ms: u64, value: &Measurement) -> bool {
+        let place = place(time_ms, value);
+        self.0.range(place..=place | VALUE_BITS).next().is_some()
     }
 }
 
@@ -61,46 +59,79 @@ impl Spool {
 
     /// Lets go of those of them that are `logged`, and tells how many. If the log may not be read, that is none.
     pub(crate) fn pass_over(&mut self, logged: &Logged) -> io::Result<u64> {
+        match self.sift(logged, true) {
+            Err(error) if is_full(&error) => self.sift(logged, false),
+            result => result,
+        }
+    }
+
+    /// If it `has_room`, the missing part of a row is stored again by itself. Otherwise that row is signed or skipped whole.
+    fn sift(&mut self, logged: &Logged, has_room: bool) -> io::Result<u64> {
         let mut next = self.state.clone();
         let (dates, parts) = (next.hot.may_be_logged.take(), std::mem::take(&mut next.hot.later.parts));
-        let missing = || {
-            let rows = parts.iter().flat_map(|part| self.state.rows_within(&self.mirror, part.rows.clone()));
-            let readings = rows.map(|(at, row)| (at, row.map(|row| self.state.reading(0, row.0.sample))));
-            readings.filter(|(_, it)| !it.as_ref().is_some_and(|it| logged.has(it)))
-        };
-        // A stated import may well correct the log.
-        let is_inherited =
-            |it: &Reading| !it.is_import() && dates.is_some_and(|dates| dates.contains(it.time_ms));
-        let mut others = BTreeMap::<Kind, usize>::new();
-        for kind in missing().filter_map(|(_, it)| it.filter(is_inherited)).flat_map(|it| logged.others(&it))
-        {
-            *others.entry(kind).or_default() += 1;
-        }
-        let (mut has_news, mut refused, mut rows) = (false, 0, Rows::default());
-        for (at, reading) in missing() {
-            let reading = reading.filter(is_inherited);
-            has_news |= reading.is_some();
-            let is_converted = |kind: &Kind| others.get(kind).is_some_and(|&count| count >= OTHERS_MIN);
-            match reading.filter(|it| logged.others(it).iter().any(is_converted)) {
-                None => next.hot.later.add(at),
-                Some(Reading { time_ms, measurements, .. }) => {
-                    refused += 1;
-                    if rows.kept.len() < KEPT_BYTES_MAX {
-                        refuse(&Sample { time_ms, measurements }, BadInput::LoggedOtherwise, &mut rows.kept);
-                    }
-                }
+        let rows = || parts.iter().flat_map(|part| self.state.rows_within(&self.mirror, part.rows.clone()));
+        let disputed = self.disputed(logged, dates, rows().filter_map(|it| it.1));
+        let (mut has_news, mut count, mut refused, mut kept) = (false, 0, 0, Rows::default());
+        for (at, row) in rows() {
+            let Some(row) = row.filter(|it| it.values().next().is_some()) else {
+                next.hot.later.add(at);
+                continue;
+            };
+            let time_ms = row.0.sample.time_ms;
+            let (others, new): (Vec<_>, Vec<_>) = row
+                .values()
+                .filter(|it| !logged.has(time_ms, it))
+                .partition(|it| disputed.contains(&place(time_ms, it)));
+            count += u64::from(others.is_empty() && new.is_empty());
+            has_news |= !(row.is_import() || others.is_empty() && new.is_empty())
+                && dates.is_some_and(|dates| dates.contains(time_ms));
+            refused += u64::from(!others.is_empty());
+            if !others.is_empty() && kept.kept.len() < KEPT_BYTES_MAX {
+                let measurements = if has_room { others.clone() } else { row.values().collect() };
+                refuse(&Sample { time_ms, measurements }, BadInput::LoggedOtherwise, &mut kept.kept);
+            }
+            if new.len() == row.values().count() || !has_room && !new.is_empty() && others.is_empty() {
+                next.hot.later.add(at);
+            } else if has_room && !new.is_empty() {
+                next.push_import(Row { sample: Sample { time_ms, measurements: new }, ..row.0 });
             }
         }
         // It may be a correction or have a reset clock's date, and as an import it moves no gate.
         if has_news {
             next.end_in_gap(&self.mirror);
         }
-        let count = self.state.hot.later.count() - next.hot.later.count() - refused;
-        self.take_into(next, &[Delivery::Message(Message::new(rows, Progress::default()))], 0)?;
+        self.take_into(next, &[Delivery::Message(Message::new(kept, Progress::default()))], 0)?;
         let place = format!("{refused} old rows");
         self.notices
             .extend((refused > 0).then_some(Notice::Skipped { place, why: BadInput::LoggedOtherwise }));
         Ok(count)
+    }
+
+    /// The places of those of these rows' values for which the log has others, of which this spool has had none.
+    fn disputed(
+        &self,
+        logged: &Logged,
+        dates: Option<Span>,
+        rows: impl Iterator<Item = Stored>,
+    ) -> BTreeSet<u64> {
+        let mut places = BTreeSet::new();
+        for row in rows {
+            let Some(date) = row.date() else { continue };
+            let others = row.values().filter(|it| !logged.has(date, it) && logged.has_place_of(date, it));
+            places.extend(others.map(|it| place(date, &it)));
+        }
+        let Some(dates) = dates.filter(|_| !places.is_empty()) else { return places };
+        let is_within =
+            |leaf: &&Leaf| leaf.dated.is_some_and(|it| it.first <= dates.last && dates.first <= it.last);
+        let pages = self.state.cold.leaves.iter().filter(is_within);
+        let stored = pages.filter_map(|leaf| leaf.read(&self.mirror).ok().flatten()).flatten();
+        for row in stored.chain(self.state.hot.tail.iter().cloned()) {
+            let date = row.0.sample.time_ms;
+            row.values()
+                .filter(|it| logged.has(date, it))
+                .for_each(|it| _ = places.remove(&place(date, &it)));
+        }
+        places
     }
 
     /// The waiting rows that another spool has likely had: the log's last reading is the last of them. If the newest row
@@ -139,5 +170,10 @@ impl Spool {
 }
 
 fn mark(time_ms: u64, value: &Measurement) -> u64 {
-    digest(&[&encode(&(time_ms, value.kind.0))]) & !VALUE_BITS | digest(&[&encode(&key(value))]) & VALUE_BITS
+    place(time_ms, value) | digest(&[&encode(&key(value))]) & VALUE_BITS
+}
+
+/// The bits of its mark that stand for its date and its kind.
+fn place(time_ms: u64, value: &Measurement) -> u64 {
+    digest(&[&encode(&(time_ms, value.kind.0))]) & !VALUE_BITS
 }

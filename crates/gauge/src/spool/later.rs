@@ -6,7 +6,7 @@
 //! So numbers always follow the order of the rows.
 //!
 //! What was set back is signed as an import, since behind a later reading it must neither end a flood nor begin one. A gap
-//! tells the rules where rows that were no imports are missing.
+//! tells the rules where rows that were no imports are missing. A row in doubt is skipped instead, as it is in a stated import.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -22,6 +22,7 @@ use super::page::PAGE_BYTES;
 use super::queue::{Later, Part, Queue, Run};
 use super::rows::{Leaf, Span, Stored};
 use super::state::{Hot, Inherited, State};
+use super::take::refuse;
 use super::{SLACK_PAGES, Spool, is_full};
 use crate::decode::{Row, Sample};
 use crate::delivery::{Delivery, Rows};
@@ -32,6 +33,10 @@ use crate::{BadInput, Notice};
 const PRESENT_MS: u64 = 300_000;
 /// The most live rows that one commit packs.
 const PACKED_MAX: u64 = 8_192;
+/// About the most old rows in doubt that one commit skips.
+const DOUBTED_MAX: usize = 2_048;
+/// On a full disk, the old rows are split into no more parts than the head has room for.
+const PARTS_MAX: usize = 8;
 /// The bounds of a batch of old rows, which a live one may have to follow over the link.
 const WINDOW: (u64, u64) = (64, 2048);
 /// A batch that takes longer than the first of these halves the window. After the second, it may have lacked credit.
@@ -287,14 +292,15 @@ impl Spool {
         }
         let now = (self.pace.clock)();
         self.pace.cost.inspect(|&cost| self.state.hot.credit.wake(cost, now));
-        let (mut next, mut lost) = (self.state.clone(), 0);
+        let (mut next, mut lost, mut doubted) = (self.state.clone(), 0, Vec::new());
         let worth = self.pace.cost.map_or(1, Cost::batch_min).min(self.pace.window).min(left);
         if self.spare(&mut next, now) < worth {
             return Ok(());
         }
         while next.hot.queue.waiting() - queue.waiting() < self.pace.window
+            && doubted.len() < DOUBTED_MAX
             && self.spare(&mut next, now) > 0
-            && let Some(more_lost) = self.bring_forward(&mut next, now)
+            && let Some(more_lost) = self.bring_forward(&mut next, now, &mut doubted)
         {
             lost += more_lost;
         }
@@ -306,6 +312,9 @@ impl Spool {
         if next == self.state {
             return Ok(());
         }
+        let mut kept = String::new();
+        doubted.iter().for_each(|row| _ = refuse(row, BadInput::OldAndDoubted, &mut kept));
+        let left_out = self.queue_refused(&mut next, kept.as_bytes())?;
         match self.commit(next, SLACK_PAGES) {
             Err(error) if is_full(&error) => return self.number_old_on_full_disk(packs, now),
             committed => committed?,
@@ -313,6 +322,11 @@ impl Spool {
         self.pace.batch = (!rows.is_empty()).then(|| (rows.end - 1, rows.end - rows.start, now));
         let place = format!("{lost} old rows");
         self.notices.extend((lost > 0).then_some(Notice::Skipped { place, why: BadInput::Damaged }));
+        self.keep_refused(kept.len(), left_out);
+        if !doubted.is_empty() {
+            let place = format!("{} old rows", doubted.len());
+            self.notices.push(Notice::Skipped { place, why: BadInput::OldAndDoubted });
+        }
         Ok(())
     }
 
@@ -324,12 +338,21 @@ impl Spool {
         else {
             return Ok(());
         };
-        let run = Run {
-            row: rows.start,
-            number: last + 1,
-            count: self.spare(&mut next, now).min(rows.end - rows.start),
-        };
-        let end = run.row + run.count;
+        let mut end = rows.start + self.spare(&mut next, now).min(rows.end - rows.start);
+        let corrected =
+            self.first_corrected(rows.start..end).filter(|_| next.hot.later.parts.len() < PARTS_MAX);
+        if let Some(corrected) = corrected {
+            end = corrected.start;
+            if end == rows.start {
+                // They would replace their corrections, so they go last, when the others have given their room back.
+                let parts = &mut self.state.hot.later.parts;
+                parts[0] = Part { from: corrected.end, rows: corrected.end..rows.end };
+                parts.retain(|it| !it.rows.is_empty());
+                parts.push_back(Part { from: end, rows: corrected });
+                return Ok(());
+            }
+        }
+        let run = Run { row: rows.start, number: last + 1, count: end - rows.start };
         let is_live = |(_, row): (u64, Option<Stored>)| row.is_some_and(|row| !row.is_import());
         if next.rows_within(&self.mirror, run.row..end).any(is_live) {
             match self.make_room() {
@@ -348,8 +371,23 @@ impl Spool {
         Ok(())
     }
 
+    /// Among these old rows, the first run of those that a live row has corrected.
+    fn first_corrected(&self, rows: Range<u64>) -> Option<Range<u64>> {
+        let all = self.state.rows_within(&self.mirror, rows.clone());
+        let (places, stored): (Vec<_>, Vec<_>) = all.filter_map(|(at, row)| Some((at, row?))).unzip();
+        let live = self.live_rows_behind(rows.start, &stored);
+        let is_corrected = |(at, row): &(u64, Stored)| {
+            let mut later = row.date().and_then(|date| live.get(&date)).into_iter().flatten();
+            later.any(|it| it.0 > *at && row.values().any(|own| own.kind == it.1.kind))
+        };
+        let mut run =
+            places.into_iter().zip(stored).skip_while(|it| !is_corrected(it)).take_while(is_corrected);
+        let first = run.next()?.0;
+        Some(first..run.last().map_or(first, |it| it.0) + 1)
+    }
+
     /// Stores old rows of one page again, and tells how many are damaged. `None` if there is no page that it can read.
-    fn bring_forward(&self, next: &mut State, now: Moment) -> Option<u64> {
+    fn bring_forward(&self, next: &mut State, now: Moment, doubted: &mut Vec<Sample>) -> Option<u64> {
         let Part { from, rows } = next.hot.later.parts.pop_front()?;
         let end = next.page_end(rows.start).min(rows.end);
         let Ok(page) = next.rows_from(&self.mirror, rows.start) else {
@@ -370,6 +408,12 @@ impl Spool {
                 break;
             }
             let time_ms = row.sample.time_ms;
+            if row.doubt.is_some() {
+                next.hot.withheld = Span::widen(next.hot.withheld, [time_ms]);
+                doubted.push(Sample { time_ms, measurements: Stored(row).values().collect() });
+                at += 1;
+                continue;
+            }
             // The last value for a date counts, so a correction that has gone ahead follows it once more.
             let later = corrections
                 .get(&time_ms)

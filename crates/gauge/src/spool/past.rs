@@ -14,10 +14,10 @@ const COUNTERS_MAX: usize = 8;
 impl State {
     /// What an import must leave to the live inputs.
     pub(super) fn live(&self, saved: &Saved) -> Live {
-        let present = Decoder::rain_counted_in(&saved.decoder).map(|(first, _)| (first, u64::MAX));
+        let present = Decoder::rain_counted_in(&saved.decoder).pop().map(|(first, _)| (first, u64::MAX));
         let earlier = self.hot.counted.iter().map(|span| (span.first, span.last));
         let all =
-            saved.decoders().into_iter().filter_map(Decoder::rain_counted_in).chain(earlier).chain(present);
+            saved.decoders().into_iter().flat_map(Decoder::rain_counted_in).chain(earlier).chain(present);
         // A counter's first total has no step.
         let counted_ms = all.map(|(first, last)| first + 1..=last).collect();
         Live { newest_ms: self.hot.old_records.newest_ms(), counted_ms }
@@ -25,9 +25,9 @@ impl State {
 
     /// Keeps the times of a counter that the decoder has had `before`, if it has begun anew.
     pub(super) fn note_counter(&mut self, before: &[u8]) {
-        if let Some((first, last)) = Decoder::rain_counted_in(before).filter(|(first, last)| first < last)
-            && Decoder::rain_counted_in(&self.hot.decoder).is_none_or(|now| now.0 != first)
-        {
+        let (then, now) = (Decoder::rain_counted_in(before), Decoder::rain_counted_in(&self.hot.decoder));
+        let is_anew = then.first().map(|it| it.0) != now.first().map(|it| it.0);
+        for (first, last) in then.into_iter().filter(|(first, last)| is_anew && first < last) {
             let counted = &mut self.hot.counted;
             counted.push(Span { first, last });
             if counted.len() > COUNTERS_MAX {
@@ -68,13 +68,13 @@ impl State {
 
     /// Its word takes the place of one value, so a full row becomes two.
     fn make_import(&mut self, place: usize) {
-        let Row { sample, is_dated, .. } = &mut self.hot.tail[place].0;
+        let Row { sample, is_dated, doubt, .. } = &mut self.hot.tail[place].0;
         let rest =
             sample.measurements.split_off(sample.measurements.len().min(Reading::MEASUREMENTS_MAX - 1));
         sample.measurements.push(Reading::IMPORT);
         if !rest.is_empty() {
             let sample = Sample { measurements: [rest, vec![Reading::IMPORT]].concat(), ..*sample };
-            let row = Row::new(sample, *is_dated);
+            let row = Row { doubt: doubt.clone(), ..Row::new(sample, *is_dated) };
             self.push(Stored(row));
         }
     }

@@ -13,6 +13,8 @@ use crate::decode::{Row, Sample};
 /// Flags in a row's count of values. The second says that its kinds are those of the row before it, and are left out.
 const DATED: u8 = 0x80;
 const SAME_KINDS: u8 = 0x40;
+/// The row may be another station's. Why is not stored.
+const DOUBTED: u8 = 0x20;
 
 /// One with no values stands for readings that are known to be missing, and is signed as a gap.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -64,6 +66,11 @@ impl Stored {
         self.0.sample.measurements.last() == Some(&Reading::IMPORT)
     }
 
+    /// Without the word that marks an import.
+    pub(super) fn values(&self) -> impl Iterator<Item = Measurement> {
+        self.0.sample.measurements.iter().copied().filter(|it| *it != Reading::IMPORT)
+    }
+
     fn kinds(&self) -> impl Iterator<Item = Kind> {
         self.0.sample.measurements.iter().map(|it| it.kind)
     }
@@ -71,7 +78,9 @@ impl Stored {
     fn encode(&self, before: Option<&Self>) -> Vec<u8> {
         let Sample { time_ms, measurements } = &self.0.sample;
         let is_same = before.is_some_and(|before| before.kinds().eq(self.kinds()));
-        let flags = if self.0.is_dated { DATED } else { 0 } | if is_same { SAME_KINDS } else { 0 };
+        let flags = (u8::from(self.0.is_dated) * DATED)
+            | (u8::from(is_same) * SAME_KINDS)
+            | (u8::from(self.0.doubt.is_some()) * DOUBTED);
         let mut bytes = Vec::from(time_ms.to_le_bytes());
         bytes.push(measurements.len() as u8 | flags);
         bytes.extend(self.kinds().filter(|_| !is_same).map(|kind| kind.0));
@@ -84,7 +93,7 @@ impl Stored {
 
     fn decode(reader: &mut impl io::Read, before: Option<&Self>) -> io::Result<Self> {
         let (time_ms, flags) = <(u64, u8)>::deserialize_reader(reader)?;
-        let mut kinds = vec![0; usize::from(flags & !(DATED | SAME_KINDS))];
+        let mut kinds = vec![0; usize::from(flags & !(DATED | SAME_KINDS | DOUBTED))];
         match before.filter(|_| flags & SAME_KINDS != 0) {
             Some(before) => kinds = before.kinds().map(|kind| kind.0).collect(),
             None => reader.read_exact(&mut kinds)?,
@@ -94,7 +103,8 @@ impl Stored {
             Ok(Measurement { kind: Kind(kind), exponent, value })
         };
         let measurements = kinds.into_iter().map(measurement).collect::<io::Result<_>>()?;
-        Ok(Self(Row::new(Sample { time_ms, measurements }, flags & DATED != 0)))
+        let doubt = (flags & DOUBTED != 0).then(String::new);
+        Ok(Self(Row { doubt, ..Row::new(Sample { time_ms, measurements }, flags & DATED != 0) }))
     }
 }
 

@@ -5,7 +5,7 @@
 //! - Pages 0 and 1 are the heads: a checksum, the version, the count of commits, and the state. A state that outgrows the
 //!   head goes into other pages.
 //! - The index has the cursors of earlier inputs, and for each page of rows its link, which rows it has, and the span of their times.
-//! - A page of rows has, for each, its time, its count of values with two flags, its kinds unless they are those of the
+//! - A page of rows has, for each, its time, its count of values with three flags, its kinds unless they are those of the
 //!   row before, and each value's exponent and digits.
 //!
 //! What changes with each reading is in the head, so that a reading which comes alone writes no other page.
@@ -120,6 +120,8 @@ pub(super) struct Hot {
     pub(super) inherited: Inherited,
     /// The dates of the rows that are set back, and have yet to be [looked for](super::inherited).
     pub(super) may_be_logged: Option<Span>,
+    /// The dates of the rows in doubt that were set back, and then skipped.
+    pub(super) withheld: Option<Span>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -210,7 +210,7 @@ impl Spool {
                 return;
             }
         }
-        let doubt = row.doubt.take();
+        let doubt = row.doubt.as_mut().map(std::mem::take);
         // It might be taken for an import.
         if let Some(why) = &doubt
             && next.hot.dated.is_some_and(|all| row.sample.time_ms + FAR_BACK_MS < all.last.min(batch.now_ms))

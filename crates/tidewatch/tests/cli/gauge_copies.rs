@@ -222,8 +222,10 @@ fn a_new_spool_whose_file_corrects_the_logs_last_reading_signs_a_gap() {
     for level in [1, 9] {
         site.shell("rm -rf spool");
         site.write("rows.csv", &format!("time=1700000000,level=1\ntime=1700000060,level={level}\n"));
-        site.run(&command, "");
+        assert_eq!(site.output(&command, "").status.success(), level == 1);
     }
     let log = site.run("tail --once --from 0 --json", "");
-    assert_eq!(Vec::from_iter(log.lines().map(|it| it.contains("\"gap\""))), [false, false, true, false]);
+    assert_eq!(Vec::from_iter(log.lines().map(|it| it.contains("\"gap\""))), [false, false, true]);
+    // It may as well be a new offset's.
+    assert!(std::fs::read_to_string(site.path("spool/skipped")).expect("a file").contains("level=9"));
 }

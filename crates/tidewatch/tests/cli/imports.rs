@@ -257,8 +257,7 @@ fn known_issue_an_import_that_names_its_station_in_another_field_is_held_to_none
 }
 
 #[test]
-#[should_panic(expected = "a step is lost")]
-fn known_issue_imports_of_a_counters_files_lose_no_rain_between_them() {
+fn imports_of_a_counters_files_lose_no_rain_between_them() {
     let site = Site::start();
     for totals in [[1, 2], [3, 4]] {
         let rows = totals.map(|it| format!("time={},rain={it}\n", 1_600_000_000 + 3_600 * it));

@@ -6,6 +6,7 @@ mod doubts;
 mod following;
 mod gaps;
 mod halves;
+mod imports;
 mod logger;
 mod river;
 mod undated;

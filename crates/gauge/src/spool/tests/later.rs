@@ -252,6 +252,40 @@ fn an_import_drains_from_a_full_disk_and_comes_back_after_a_restore() {
 }
 
 #[test]
+fn a_correction_stays_the_last_value_of_its_date_on_a_full_disk() {
+    correct_an_import_on_a_full_disk(&[70, 71, 9_000]);
+}
+
+#[test]
+#[should_panic(expected = "a correction is replaced")]
+fn known_issue_many_scattered_corrections_stay_the_last_values_on_a_full_disk() {
+    correct_an_import_on_a_full_disk(&Vec::from_iter((100..200).step_by(5)));
+}
+
+fn correct_an_import_on_a_full_disk(seconds: &[i32]) {
+    let disk = MemoryDisk::new();
+    let mut spool = open(&disk);
+    let mut old = message((0..20_000).map(|second| row(second, 1, true)));
+    old.rows.are_imported = true;
+    give(&mut spool, old).unwrap();
+    let mut corrections = message(seconds.iter().map(|&second| row(second, 1, true)));
+    corrections.rows.rows.iter_mut().for_each(|it| it.sample.measurements[0].value += 100_000);
+    give(&mut spool, corrections).unwrap();
+    let mut last = BTreeMap::new();
+    for turn in 0..1_000 {
+        disk.set_capacity((turn < 900).then(|| used_bytes(&disk)));
+        for held in spool.hand_out(2048, false).unwrap() {
+            spool.settle(&held);
+            let Held::Reading { sample, .. } = held else { panic!("{held:?}") };
+            last.insert(sample.time_ms, sample.measurements[0].value);
+        }
+    }
+    assert_eq!((last.len(), spool.counts().old.rows), (20_000, 0));
+    let corrected = Vec::from_iter(last.into_values().map(|it| it - 100_000).filter(|&it| it > 0));
+    assert_eq!(corrected, seconds, "a correction is replaced");
+}
+
+#[test]
 fn old_rows_that_have_filled_the_disk_all_drain() {
     let (disk, mut values) = (MemoryDisk::new(), Vec::new());
     disk.set_capacity(Some(256 << 10));
@@ -307,5 +341,27 @@ fn known_issue_the_live_row_of_a_file_that_is_larger_than_the_disk_waits_for_no_
             world.tick();
             assert!(world.now() <= now_ms + 3_000, "the live row waits");
         }
+    }
+}
+
+#[test]
+fn a_row_in_doubt_that_is_set_back_is_no_import_until_it_has_come_again_as_sure() {
+    let mut world = World::new(3_600, false);
+    let (first, start_ms) = (world.log.len(), world.now() - DAY_MS);
+    let dates = Vec::from_iter((start_ms..).take(900));
+    let doubted = &dates[400..405];
+    for is_declared in [false, true] {
+        let dated = |time_ms: &u64| Row {
+            doubt: (!is_declared && doubted.contains(time_ms)).then(|| "it has another name".into()),
+            ..Row::new(Sample { time_ms: *time_ms, ..row(1, 1, true).sample }, true)
+        };
+        let mut file = message(dates.iter().map(dated));
+        (file.rows.are_of_file, file.rows.ends_input, file.rows.are_imported) = (true, true, is_declared);
+        give(&mut world.spool, file).unwrap();
+        world.restart();
+        (0..3_600_000 / TICK_MS).for_each(|_| world.tick());
+        let sure = dates.iter().copied().filter(|it| is_declared || !doubted.contains(it));
+        assert!(world.saved_since(first).into_keys().eq(sure), "{is_declared}");
+        assert_eq!(read(&world.disk, skipped::FILE).iter().filter(|&&it| it == b'\n').count(), doubted.len());
     }
 }

@@ -2,7 +2,7 @@
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidewatch_proof::{Entry, Payload};
+use tidewatch_proof::{Entry, Payload, Reading};
 
 use super::*;
 
@@ -194,7 +194,7 @@ fn an_old_copy_signs_the_rows_of_a_reset_clock_as_readings_or_else_behind_a_gap(
 }
 
 #[test]
-fn an_old_copy_imports_a_correction_and_no_run_of_rows_under_another_offset() {
+fn an_old_copy_replaces_no_logged_value_unless_it_has_had_that_too() {
     let shifted = |first: i32| {
         copy_after((101..=106).map(|second| {
             let mut row = row(second, 1, true);
@@ -202,11 +202,67 @@ fn an_old_copy_imports_a_correction_and_no_run_of_rows_under_another_offset() {
             row
         }))
     };
-    assert_eq!(shifted(105).1, "206 gap import");
-    let (spool, signed) = shifted(103);
-    assert_eq!(signed, "206 gap");
-    assert!(matches!(spool.notices.last(), Some(Notice::Skipped { why: BadInput::LoggedOtherwise, .. })));
-    assert!(spool.mirror.disk().open(skipped::FILE).unwrap().is_some());
+    for first in 103..=105 {
+        let (spool, signed) = shifted(first);
+        assert_eq!(signed, "206 gap");
+        assert!(matches!(spool.notices.last(), Some(Notice::Skipped { why: BadInput::LoggedOtherwise, .. })));
+        assert!(spool.mirror.disk().open(skipped::FILE).unwrap().is_some());
+    }
+    assert_eq!(shifted(102).1, "206 gap import");
+    let mut rows = Vec::from_iter([101, 102, 103, 104, 104, 105, 106].map(|second| row(second, 1, true)));
+    rows[4].sample.measurements[0].value = 7;
+    assert_eq!(copy_after(rows).1, "106 gap import");
+}
+
+#[test]
+fn a_new_spool_signs_just_the_values_for_whose_dates_and_kinds_the_log_has_none() {
+    for seed in 0..40 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (mut spool, mut logged) = (try_open(&MemoryDisk::new()).unwrap(), Logged::default());
+        let (mut file, mut missing) = (message((1..=30).map(|second| row(second, 3, true))), Vec::new());
+        for Row { sample, .. } in &file.rows.rows {
+            for &value in &sample.measurements {
+                let shift = i32::from(random.random_ratio(1 + seed as u32, 80));
+                let measurements = vec![Measurement { value: value.value + shift, ..value }];
+                if random.random_ratio(1, 5) {
+                    missing.push((value.value, value.kind));
+                } else {
+                    logged.add(&spool.state.reading(1, Sample { measurements, ..*sample }));
+                }
+            }
+        }
+        let last = Payload::Reading(spool.state.reading(90, row(30, 1, true).sample));
+        spool.meet_log(Some(&Entry::new(&last, [0; 64]).unwrap().into())).unwrap();
+        (file.rows.are_of_file, file.rows.are_imported) = (true, seed % 2 == 1);
+        give(&mut spool, file).unwrap();
+        let mut signed = Vec::new();
+        for _ in 0..3 {
+            spool.pass_over(&logged).unwrap();
+            signed.extend(values_of(&mut spool).into_iter().map(|it| (it.value, it.kind)));
+        }
+        signed.sort();
+        assert_eq!(signed, missing, "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a logged value is replaced")]
+fn known_issue_a_new_spool_replaces_no_logged_value_though_its_file_lacks_the_last_reading() {
+    let mut shifted = row(103, 1, true);
+    shifted.sample.measurements[0].value += 100;
+    assert!(!copy_after([shifted]).1.contains("203"), "a logged value is replaced");
+}
+
+/// Settles all that can be handed out, and gives its values.
+fn values_of(spool: &mut Spool) -> Vec<Measurement> {
+    let mut values = Vec::new();
+    while let Some(held) = spool.hand_out(1, false).unwrap().pop() {
+        spool.settle(&held);
+        if let Held::Reading { sample, .. } = held {
+            values.extend(sample.measurements.into_iter().filter(|it| *it != Reading::IMPORT));
+        }
+    }
+    values
 }
 
 #[test]
