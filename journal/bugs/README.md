@@ -556,6 +556,11 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Compressed files, and files that a link had passed, were lost with no gap](bug-unread-files-leave-no-gap.md)
 - [Two equal tips of one time counted once, with no gap](bug-equal-tips-count-once.md)
 - [A full spool could not forget, and stopped with nothing waiting](bug-full-spool-cannot-forget.md)
+- [A new spool still replaced one or two logged values, and all those of an import](bug-lost-spool-replaces-single-values.md)
+- [On a full disk, an old value was still signed after its correction](bug-full-disk-signs-a-value-after-its-correction.md)
+- [The numbered files that a link had passed were never logged](bug-links-numbered-files-are-not-read.md)
+- [Imports lost a counter's rain](bug-imports-lose-a-counters-rain.md)
+- [Rows in doubt became plain imports when they were set back](bug-doubted-rows-become-imports.md)
 - [A flood's unreadable row left no gap in three ways](bug-unreadable-flood-leaves-no-gap.md)
 - [Four kinds of honest input had needless gaps](bug-honest-rows-are-doubted.md)
 - [Ids were taken for places, in a roster that did not list its sites in order](bug-ids-were-taken-for-places.md)

@@ -21,3 +21,5 @@ If the look-up shows that the log lacks the gauge's newest row, a gap is signed.
 ## What it costs, and what is left
 
 The gate says `unknown` until the next row, and raises no alert for the correction.
+
+[A later fix](bug-lost-spool-replaces-single-values.md) keeps the gap, and skips the value.

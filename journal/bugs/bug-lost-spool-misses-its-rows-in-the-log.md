@@ -16,8 +16,10 @@ The last reading counts whatever its date, since the file must have a row of tha
 
 ## Tests
 
-`a_new_spool_signs_no_row_again_under_a_fast_clock_or_where_each_kind_has_its_own_lines` and `an_old_copy_imports_a_correction_and_no_run_of_rows_under_another_offset`.
+`a_new_spool_signs_no_row_again_under_a_fast_clock_or_where_each_kind_has_its_own_lines` and `an_old_copy_replaces_no_logged_value_unless_it_has_had_that_too`.
 
 ## What it costs, and what is left
 
 Three true corrections that were made while the spool was lost are skipped, and one or two rows under an earlier offset still pass for corrections. The log's marks are in a sorted set, which we reckon at 50 MB for 3,000,000 in place of 30.
+
+[A later fix](bug-lost-spool-replaces-single-values.md) has removed the count of three.

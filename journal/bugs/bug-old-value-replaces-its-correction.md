@@ -21,3 +21,5 @@ When such a row's turn comes, any live correction of it is signed again behind i
 ## What it costs, and what is left
 
 The correction is in the log twice. On a full disk old rows get their numbers where they lie, and this is not done.
+
+[A later fix](bug-full-disk-signs-a-value-after-its-correction.md) covers that.

@@ -21,3 +21,5 @@ It lists the others too, and signs a gap and names the file when a new one appea
 ## What it costs, and what is left
 
 The rows are not logged until they are imported. A spool of an earlier release has not listed such files, and may sign one gap for them. An unread file with the very length of one that was read and has gone passes for it.
+
+[A later fix](bug-links-numbered-files-are-not-read.md) reads a link's numbered files.
