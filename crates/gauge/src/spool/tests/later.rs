@@ -253,13 +253,13 @@ fn an_import_drains_from_a_full_disk_and_comes_back_after_a_restore() {
 
 #[test]
 fn a_correction_stays_the_last_value_of_its_date_on_a_full_disk() {
-    correct_an_import_on_a_full_disk(&[70, 71, 9_000]);
+    correct_an_import_on_a_full_disk(&[300, 301, 400, 500, 9_000]);
 }
 
 #[test]
 #[should_panic(expected = "a correction is replaced")]
 fn known_issue_many_scattered_corrections_stay_the_last_values_on_a_full_disk() {
-    correct_an_import_on_a_full_disk(&Vec::from_iter((100..200).step_by(5)));
+    correct_an_import_on_a_full_disk(&Vec::from_iter((100..20_000).step_by(50)));
 }
 
 fn correct_an_import_on_a_full_disk(seconds: &[i32]) {
@@ -270,6 +270,8 @@ fn correct_an_import_on_a_full_disk(seconds: &[i32]) {
     give(&mut spool, old).unwrap();
     let mut corrections = message(seconds.iter().map(|&second| row(second, 1, true)));
     corrections.rows.rows.iter_mut().for_each(|it| it.sample.measurements[0].value += 100_000);
+    // Further live rows take what room the files have left.
+    corrections.rows.rows.extend((20_000..20_398 - seconds.len() as i32).map(|second| row(second, 1, true)));
     give(&mut spool, corrections).unwrap();
     let mut last = BTreeMap::new();
     for turn in 0..1_000 {
@@ -280,7 +282,7 @@ fn correct_an_import_on_a_full_disk(seconds: &[i32]) {
             last.insert(sample.time_ms, sample.measurements[0].value);
         }
     }
-    assert_eq!((last.len(), spool.counts().old.rows), (20_000, 0));
+    assert_eq!((last.len(), spool.counts().old.rows), (20_398 - seconds.len(), 0));
     let corrected = Vec::from_iter(last.into_values().map(|it| it - 100_000).filter(|&it| it > 0));
     assert_eq!(corrected, seconds, "a correction is replaced");
 }
