@@ -26,6 +26,18 @@ pub(super) struct Counter {
     pub(super) counted_ms: (u64, u64),
 }
 
+/// A counter's first total in an input.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct First {
+    pub(super) time_ms: u64,
+    pub(super) total: Decimal,
+    pub(super) instrument: u64,
+    /// The names that the counters had then.
+    pub(super) names: Vec<(u32, u32)>,
+    /// The longest time between two of the totals since.
+    pub(super) pause_ms: u64,
+}
+
 /// What a counter has done since its last good total.
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Doubt {

@@ -9,7 +9,7 @@ use rust_decimal::Decimal;
 use tidewatch_proof::Kind;
 
 use super::constants::Constants;
-use super::counter::{Counter, Doubt, Pause};
+use super::counter::{Counter, Doubt, First, Pause};
 use super::json_broken::Opening;
 use super::only::Matches;
 use super::oversize::Oversize;
@@ -17,7 +17,6 @@ use super::preamble::Preamble;
 use super::sdi12::{Commands, Exchange};
 use super::section::Section;
 use super::sent_again::Seen;
-use super::stretch::First;
 use super::table::{Table, Titles};
 use super::time::Paces;
 use super::totals::History;

@@ -4,10 +4,9 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rust_decimal::Decimal;
 use tidewatch_proof::Kind;
 
-use super::counter::AHEAD_MS_MAX;
+use super::counter::{AHEAD_MS_MAX, First};
 use super::state::State;
 use super::totals::Total;
 use super::{Decoder, Record, Row, Sample, digest};
@@ -17,18 +16,6 @@ use crate::encode;
 const STRETCHES_MAX: usize = 64;
 /// A counter's first silence of over this is taken for a clock that was unset until then, and is left to imports.
 const CLOCK_LEAP_MS: u64 = 366 * 86_400_000;
-
-/// A counter's first total in an input.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct First {
-    time_ms: u64,
-    total: Decimal,
-    instrument: u64,
-    /// The names that the counters had then.
-    names: Vec<(u32, u32)>,
-    /// The longest time between two of the totals since.
-    pause_ms: u64,
-}
 
 /// What one file has had of one counter.
 #[derive(BorshSerialize, BorshDeserialize)]
