@@ -659,6 +659,8 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Agreed floods in backlogs were lost behind ripples, or behind an alert that stood](bug-agreed-floods-were-still-missed.md)
 - [A forged level was only unverified offline after an edit](bug-a-forged-level-was-only-unverified.md)
 - [On long paths, a large valley took half a minute to recover from a cut of 4 s](bug-needless-resuming-on-long-paths.md)
+- [A small site behind a full link got almost none of the log](bug-a-far-site-got-no-log.md)
+- [Far nodes that no quorum needed kept the log stopped after a lossy spell](bug-far-nodes-prolonged-a-lossy-spell.md)
 - [With nodes behind a NAT, no gauge could be revoked](bug-nats-froze-the-roster.md)
 - [A node that returned to resting peers behind a NAT saved nothing for 22 s](bug-resting-peers-missed-a-returning-node.md)
 - [Replayed datagrams kept a valley at one round at a time](bug-replayed-stamps-throttled-a-valley.md)

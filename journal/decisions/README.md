@@ -209,6 +209,7 @@ In the order of their writing: the later ones revise the earlier.
 | [weak-points](weak-points.md) | How can the margin count links? |
 | [a-budget-for-each-site](a-budget-for-each-site.md) | What keeps slow links between sites from starting a storm, and still frees a node whose site liars own? |
 | [gossip-between-sites](gossip-between-sites.md) | How does gossip cross a shared link only a few times, and what do liars who own a site cost? |
+| [passing-over-a-site](passing-over-a-site.md) | When may peers stop pushing to a whole site? |
 | [two-tests-restored](two-tests-restored.md) | Why did two fault tests turn red with the new wire, and could the system be mended? |
 | [flooded-backhauls](flooded-backhauls.md) | Why did a flooded backhaul stop a valley with sites? |
 | [officers-statements](officers-statements.md) | How do rules, maintenance and corrections get into the log, so that no stolen key can open a gate? |

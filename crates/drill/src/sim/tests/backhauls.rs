@@ -1,5 +1,7 @@
 //! Backhauls that are full, liars that say so falsely, and sites that come back behind one.
 
+use std::ops::Range;
+
 use super::ceiling::Ceiling;
 use super::known_issues::{OFTEN, shipped};
 use super::*;
@@ -93,6 +95,29 @@ fn liars_keep_no_valley_slow_that_has_once_been_stuck() {
             assert!(report.passed && throttled > 0, "{throttled} {report}");
         }
     }
+}
+
+/// How long readings wait once all links have stopped losing 70%, in order. Three nodes of ten are a second away.
+fn waits_ms_after_a_lossy_spell(seeds: Range<u64>) -> Vec<u32> {
+    let rest = "load.sensors = 30\nnetwork = { sites = 4, delay_ms = [10, 60] }
+        event = [{ at = 2, do = 'weather', nodes = 3, delay_ms = [900, 1200] },
+            { at = 10, do = 'weather', nodes = 'all', for = 15, loss = 0.7 }]";
+    let wait_ms = |seed| {
+        let report = simulate(&Scenario { seed, ..scenario(10, 40, rest) }, &Options::default()).report;
+        assert!(report.passed, "{report}");
+        report.series[25..].iter().map(|second| second.saved_p50_ms).max().unwrap()
+    };
+    let mut waits = Vec::from_par_iter(seeds.into_par_iter().map(wait_ms));
+    waits.sort_unstable();
+    waits
+}
+
+/// The spell passes for a stuck quorum, so every timer follows the far nodes. The median of these waits is 8 s.
+#[test]
+#[should_panic(expected = "a promise of time is missed")]
+fn known_issue_far_nodes_that_no_quorum_needs_do_not_prolong_a_lossy_spell() {
+    let waits = waits_ms_after_a_lossy_spell(1..16);
+    assert!(waits[7] < 4000 && waits[10] < 5000, "a promise of time is missed: {waits:?}");
 }
 
 #[test]

@@ -81,6 +81,30 @@ fn a_far_site_that_no_certificate_needs_keeps_up() {
     assert!(report.passed, "{report}");
 }
 
+/// The log needs a fraction of the link. Peers keep it full with pushes, and the site falls behind by nine tenths of all entries.
+#[test]
+#[should_panic(expected = "a log has lacked")]
+fn known_issue_a_small_site_behind_a_full_link_keeps_up_with_the_log_even_if_one_of_its_nodes_is_dead() {
+    for death in ["", "{ at = 3, do = 'kill', nodes = 'reach:0.9-1' }"] {
+        let rest = format!(
+            "site_shares = [3, 4, 3]\nload = {{ sensors = 24, period_ms = 500 }}
+            network = {{ loss = 0.15, delay_ms = [10, 40], sites = 3, backhaul_mbit = 100, backhaul_queue_ms = 1000 }}
+            event = [{{ at = 3, do = 'weather', nodes = 'reach:0.9-1', backhaul_mbit = 0.5 }}, {death}]"
+        );
+        let mut lag = 0;
+        let mut note = |scene: Scene| {
+            let sizes = Vec::from_iter(scene.statuses().map(|(_, it)| it.log_size));
+            // The dead node is started again once the load has ended.
+            if scene.time().as_secs() < 50 {
+                lag = lag.max(sizes.iter().max().unwrap() - sizes.iter().min().unwrap());
+            }
+        };
+        let report = run(&scenario(10, 50, &rest), &Options::default(), &mut note).unwrap().report;
+        assert!(report.passed, "{report}");
+        assert!(lag < 1000, "a log has lacked {lag} entries: {report}");
+    }
+}
+
 #[test]
 fn some_storms_in_sites_break_no_promise() {
     let failures = Vec::from_par_iter((1..25).into_par_iter().filter(|&seed| {
