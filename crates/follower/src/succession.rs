@@ -22,9 +22,11 @@ pub struct Heir {
     since_start: Vec<Alert>,
     /// The entries with a value that is invalid under its rule, or that a suspension hides.
     ruled_out: BTreeSet<u64>,
-    /// Each gauge's last high reading.
-    highs: BTreeMap<SensorId, (Moment, Vote)>,
+    highs: Highs,
 }
+
+/// Each gauge's last high reading.
+pub(crate) type Highs = BTreeMap<SensorId, (Moment, Vote)>;
 
 /// The identifiers that one rule's documents have had.
 #[derive(Clone, Default)]
@@ -84,6 +86,10 @@ impl Heir {
     /// The gauges that it has found high.
     pub(crate) fn high(&self) -> impl Iterator<Item = SensorId> {
         self.watch.standing().high.into_keys()
+    }
+
+    pub(crate) fn highs(&self) -> &Highs {
+        &self.highs
     }
 
     /// Takes a stretch's entries from this index on.
@@ -160,7 +166,12 @@ impl Used {
         (*turn, *furthest) = (at.turn.max(*turn), at.place().max(*furthest));
     }
 
-    fn add_all(&mut self, documents: &[Alert]) {
+    /// Whether all of a subject's documents are before this place.
+    pub(crate) fn is_behind(&self, gauge: Option<SensorId>, at: Moment) -> bool {
+        self.furthest.get(&gauge).is_none_or(|furthest| *furthest < at.place())
+    }
+
+    pub(crate) fn add_all(&mut self, documents: &[Alert]) {
         documents.iter().for_each(|it| self.add(it.gauge, it.at));
     }
 }

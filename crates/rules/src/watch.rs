@@ -382,6 +382,15 @@ impl Watch {
         self.go_up(*sensor, *at, vote.clone()).pop().expect("it holds, and has no alert")
     }
 
+    /// Gives an agreement that holds by what was taken over, and has had no alert, one at the newest of these high readings.
+    pub fn raise_untold(&mut self, highs: &BTreeMap<SensorId, (Moment, Vote)>) -> Vec<Alert> {
+        let is_untold = self.rule.agree.is_some_and(|agree| self.known.high.len() >= agree)
+            && !self.known.raised.contains_key(&None);
+        let own = highs.iter().filter(|(id, _)| is_untold && self.known.high.contains_key(id));
+        let Some((sensor, (at, vote))) = own.max_by_key(|(_, (at, _))| at.place()) else { return Vec::new() };
+        self.go_up(*sensor, *at, vote.clone())
+    }
+
     /// Dates an alert that stands at the second after the newest reading of its gauges, or after `floor_ms` if that is later,
     /// and gives it this turn.
     pub fn postdate(&mut self, alert: &mut Alert, floor_ms: u64, turn: u8) {

@@ -3,15 +3,19 @@
 //! No flood may wait long for that. So a stand-in, which knows only what the bookmark says, serves the log's head once the
 //! rebuild has had its head start. It can alert later than other followers, so the rebuild then adds the documents that they have.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use futures_util::{StreamExt, stream};
 use tidewatch_client::{Event, FollowOptions, Follower, Reader};
 use tidewatch_proof::{Book, Entry, LogTime};
-use tidewatch_rules::{Rule, Standing, Vote, Watch};
+use tidewatch_rules::{Rule, Standing, Take, Vote, Watch};
 use tokio::sync::watch::Receiver;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::officers::{self, Scope};
 use super::outputs::{RETRY_AFTER, give_way};
+use super::recall::recall;
 use crate::dating::{Dater, Stretch};
 use crate::pages::Pages;
 use crate::succession::Heir;
@@ -20,6 +24,8 @@ use crate::succession::Heir;
 const ENTRIES_MIN: u64 = 50_000;
 
 const CITED_AT_ONCE: usize = 8;
+/// How long a take-over at a switch waits for the last readings of silent gauges.
+const RECALL_WAIT_MAX: Duration = Duration::from_secs(5);
 
 pub(super) struct Rebuild {
     /// The first index that its watches have not seen.
@@ -28,6 +34,8 @@ pub(super) struct Rebuild {
     /// What it has read past a switch of the rules, and holds back. A take-over at the switch's own index gives every
     /// follower the same documents, wherever its head was.
     pub(super) rest: Option<Vec<Stretch>>,
+    /// By the rules' names, what they make of the gauges that had fallen silent before all that they have read.
+    pub(super) recalled: BTreeMap<String, Heir>,
     source: Source,
 }
 
@@ -51,6 +59,7 @@ impl Rebuild {
             next,
             heirs: watches.into_iter().map(|it| Heir::new(it, next, source.start)).collect(),
             rest: None,
+            recalled: BTreeMap::new(),
             source,
         })
     }
@@ -76,7 +85,7 @@ impl Rebuild {
             }
         }
         let heirs = rules.into_iter().map(|(rule, _)| Heir::new(Watch::new(rule, from), from, end)).collect();
-        Box::new(Self { next: from, heirs, rest: Some(Vec::new()), source })
+        Box::new(Self { next: from, heirs, rest: Some(Vec::new()), recalled: BTreeMap::new(), source })
     }
 
     /// Reads as far as the follower has by now.
@@ -89,6 +98,28 @@ impl Rebuild {
             let page = self.source.read(dater.end(), end).await;
             let is_last = dater.end() + page.len() as u64 == end;
             dater.push(page, is_last).iter().for_each(|stretch| self.take(stretch));
+        }
+        self
+    }
+
+    /// Looks for the gauges that it has not heard from by the switch, and that its rules have not `told` of as high. What they
+    /// have reported since then changes nothing, so the documents do not depend on the follower's pace.
+    pub(super) async fn recall(
+        mut self: Box<Self>,
+        first: u64,
+        told: BTreeMap<String, Standing>,
+    ) -> Box<Self> {
+        let watches = self.heirs.iter_mut().map(|it| &*it.watch_mut());
+        let late = watches.filter(|it| it.start() > first && it.rule().take != Take::Silence);
+        let blind = Vec::from_iter(late.map(|it| {
+            let unheard = it.unheard().filter(|id| !told[&it.rule().name].high.contains_key(id));
+            (it.rule().clone(), it.start(), unheard.collect())
+        }));
+        let book = self.source.book.borrow().clone();
+        let search = recall(self.source.reader.clone(), blind, book, first);
+        for mut heir in timeout(RECALL_WAIT_MAX, search).await.unwrap_or_default() {
+            heir.watch_mut().reach(self.source.start);
+            self.recalled.insert(heir.watch_mut().rule().name.clone(), heir);
         }
         self
     }

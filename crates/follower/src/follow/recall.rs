@@ -1,27 +1,31 @@
 //! Gauges that fell silent before all that a new or edited rule has read. One of them may have drowned in a flood.
 //!
-//! Their last readings may lie in the archives, so nothing waits for them. Each start looks again, so nothing is kept either.
+//! Their last readings may lie in the archives. So a take-over at a switch of the rules waits only briefly for them, and nothing
+//! else does. Each start looks again, so nothing is kept either.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use tidewatch_client::{ReadError, Reader};
-use tidewatch_proof::{Book, SensorId};
+use tidewatch_proof::{Book, Entry, LogTime, Reading, SensorId};
 use tidewatch_rules::{Alert, Rule, Take, Watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Following;
 use crate::dating::Stretch;
-use crate::lead_up::lead_up;
-use crate::succession::Heir;
+use crate::lead_up::{last_before, lead_up};
+use crate::succession::{Heir, Highs, Used};
 
 const ASKED_AT_ONCE: usize = 4;
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+/// How many of a gauge's failure codes and imports are passed over, and in how many steps, each twice as long as the last.
+const PASSED_MAX: usize = 1 << 16;
+const STEPS_MAX: u32 = 16;
 
 /// A rule, the index from which it has read the log, and the gauges of which it has read nothing.
-type Blind = (Rule, u64, BTreeSet<SensorId>);
+pub(super) type Blind = (Rule, u64, BTreeSet<SensorId>);
 
 #[derive(Default)]
 pub(super) struct Recall {
@@ -67,12 +71,10 @@ impl Following {
             if !high.is_subset(&watch.unheard().collect()) {
                 // One of them has reported since.
                 self.recall.has_begun = false;
-            } else if !high.is_empty() {
+            } else {
                 let used = self.bookmark.outbox.used(&name);
-                let (recalled, documents) = heir.succeed(watch.standing(), self.watches.time, &used);
-                watch.take_over(recalled.standing());
-                let draft = |it| self.outputs.draft(watch.rule(), Alert { from: None, ..it });
-                drafts.extend(documents.into_iter().map(draft));
+                let documents = add_recalled(watch, heir, Highs::new(), self.watches.time, &used);
+                drafts.extend(documents.into_iter().map(|it| self.outputs.draft(watch.rule(), it)));
             }
         }
         self.note_news();
@@ -80,16 +82,80 @@ impl Following {
     }
 }
 
-/// Runs each rule over what led up to the last entries of its unheard gauges, as far as that is from the index `first` on.
-async fn recall(reader: Reader, blind: Vec<Blind>, book: Book, first: u64) -> Vec<Heir> {
+/// Has a watch take over the high gauges of an heir that has read only gauges which it has not, and returns their documents.
+/// If they complete an agreement, its alert is at the newest of their last high readings and the watch's own `highs`.
+pub(super) fn add_recalled(
+    watch: &mut Watch,
+    heir: Heir,
+    mut highs: Highs,
+    time: LogTime,
+    used: &Used,
+) -> Vec<Alert> {
+    if heir.high().next().is_none() {
+        return Vec::new();
+    }
+    highs.extend(heir.highs().clone());
+    let (recalled, mut documents) = heir.succeed(watch.standing(), time, used);
+    watch.take_over(recalled.standing());
+    highs.retain(|_, (at, _)| used.is_behind(None, *at));
+    documents.extend(watch.raise_untold(&highs));
+    documents.into_iter().map(|it| Alert { from: None, ..it }).collect()
+}
+
+/// What led up to a gauge's last valid reading for each of these rules, from the index `first` on and before the rule began.
+async fn last_words(
+    reader: &Reader,
+    gauge: SensorId,
+    mut blind: Vec<&Blind>,
+    first: u64,
+) -> Result<Vec<Stretch>, ReadError> {
     let reach_ms = blind.iter().map(|(rule, ..)| rule.reach_ms()).max().unwrap_or(0);
-    let gauges = BTreeSet::from_iter(blind.iter().flat_map(|(.., gauges)| gauges).copied());
-    let last_of = async |gauge: SensorId| -> Result<Vec<Stretch>, ReadError> {
-        match reader.last_known(gauge).await?.filter(|it| it.index >= first) {
-            Some(last) => lead_up(&reader, gauge, last.index, reach_ms).await,
-            None => Ok(Vec::new()),
+    let end = blind.iter().map(|(_, end, _)| *end).max().unwrap_or(0);
+    let mut last = reader.last_known(gauge).await?.map(|it| it.index);
+    if last >= Some(end) {
+        last = last_before(reader, gauge, end).await?;
+    }
+    let (mut found, mut words, mut passed) = (Vec::new(), BTreeSet::new(), 0);
+    for step in 0..STEPS_MAX {
+        let Some(index) = last.filter(|it| *it >= first) else { break };
+        let stretches = lead_up(reader, gauge, index, reach_ms.saturating_mul(1 << step)).await?;
+        let live = |it: &Stretch| {
+            Vec::from_iter(it.entries.iter().flat_map(Entry::readings).filter(|it| !it.is_import()))
+        };
+        let readings = Vec::from_iter(
+            stretches.iter().flat_map(|it| live(it).into_iter().map(|reading| (it.from, reading))),
+        );
+        blind.retain(|(rule, end, _)| {
+            let is_of_kind = |it: &Reading| it.measurements.iter().any(|it| it.kind == rule.kind);
+            let is_word = |(index, it): &&(u64, Reading)| {
+                index < end && is_of_kind(it) && rule.is_credible(it, LogTime::NONE)
+            };
+            let word = readings.iter().rfind(is_word).map(|it| it.0);
+            words.extend(word.filter(|it| step > 0 || *it != index));
+            // A gauge that measures only other kinds would be read from its beginning.
+            word.is_none() && (readings.is_empty() || readings.iter().any(|it| is_of_kind(&it.1)))
+        });
+        let oldest = stretches.first().map_or(index, |it| it.from);
+        passed += stretches.len();
+        if step == 0 {
+            found = stretches;
         }
-    };
+        if blind.is_empty() || passed > PASSED_MAX {
+            break;
+        }
+        last = last_before(reader, gauge, oldest).await?;
+    }
+    for index in words {
+        found.extend(lead_up(reader, gauge, index, reach_ms).await?);
+    }
+    found.sort_by_key(|it| it.from);
+    found.dedup_by_key(|it| it.from);
+    Ok(found)
+}
+
+/// Runs each rule over what led up to the last readings of its unheard gauges, as far as that is from the index `first` on.
+pub(super) async fn recall(reader: Reader, blind: Vec<Blind>, book: Book, first: u64) -> Vec<Heir> {
+    let gauges = BTreeSet::from_iter(blind.iter().flat_map(|(.., gauges)| gauges).copied());
     let run = |(rule, ..): &Blind, stretches: &mut dyn Iterator<Item = &Stretch>, end: u64| {
         let mut stretches = stretches.filter(|it| (first..end).contains(&it.from)).peekable();
         let from = stretches.peek().map_or(end, |it| it.from);
@@ -102,7 +168,8 @@ async fn recall(reader: Reader, blind: Vec<Blind>, book: Book, first: u64) -> Ve
     };
     // Only the histories of high gauges are kept, since thousands may be silent.
     let if_high = async |gauge: SensorId| loop {
-        let Ok(stretches) = last_of(gauge).await else {
+        let own = blind.iter().filter(|it| it.2.contains(&gauge)).collect();
+        let Ok(stretches) = last_words(&reader, gauge, own, first).await else {
             sleep(RETRY_AFTER).await;
             continue;
         };

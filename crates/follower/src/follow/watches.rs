@@ -9,6 +9,7 @@ use super::bookmark::{Bookmark, Told};
 use super::cache::Cache;
 use super::outbox::Outbox;
 use super::rebuild::Rebuild;
+use super::recall::add_recalled;
 use crate::dating::Stretch;
 
 /// The newest entries that are kept for a rebuild. Pages alone would always be a step behind a log that grows.
@@ -179,7 +180,12 @@ impl Watches {
                 self.all.iter_mut().find(|it| it.rule().name == name).expect("each rule has a watch");
             let told = switch.as_mut().and_then(|it| it.told.remove(&name));
             let told = told.unwrap_or_else(|| stand_in.standing());
-            let (mut watch, mut documents) = heir.succeed(told, time, &outbox.used(&name));
+            let (mut used, highs) = (outbox.used(&name), heir.highs().clone());
+            let (mut watch, mut documents) = heir.succeed(told, time, &used);
+            if let Some(recalled) = rebuild.recalled.remove(&name).filter(|_| switch.is_some()) {
+                used.add_all(&documents);
+                documents.extend(add_recalled(&mut watch, recalled, highs, time, &used));
+            }
             documents.extend(rest.iter().flat_map(|stretch| stretch.run(&mut watch, 0)));
             if self.time > time {
                 documents.extend(watch.pass(self.time));

@@ -5,7 +5,7 @@ use tidewatch_proof::{
     Book, Change, Dated, LogTime, SensorId, SensorRecord, SensorSecret, Sheet, Statement, secret_file,
 };
 
-use super::gates::{answers_within, expect, expect_on_the_page, follow};
+use super::gates::{answers_within, documents, expect, expect_on_the_page, follow};
 use crate::gates::{ALERT, UNKNOWN};
 use crate::harness::{Site, eventually};
 use crate::retention::{Guided, status_of};
@@ -30,19 +30,73 @@ fn say(log: &mut MadeUpLog, book: &mut Book, officer: SensorId, statement: &Stat
     log.log_signed(entries);
 }
 
+fn enrol(log: &mut MadeUpLog) -> Book {
+    let mut change = Change::to(&log.valley.roster);
+    let record = |id: SensorId| (id, SensorRecord::of_officer(secret(id).public(), format!("officer-{id}")));
+    change.sensors.extend(OFFICERS.map(record));
+    log.enact(&change);
+    Book::default()
+}
+
+fn adopt(log: &mut MadeUpLog, book: &mut Book, rules: &str) {
+    say(log, book, OFFICERS[0], &Statement::Rules { text: rules.into(), reason: "why".into() });
+    let now = LogTime::from_bits(log.seconds);
+    let proposal = book.proposals(&log.valley.roster, log.size(), now).next().expect("a proposal").digest;
+    say(log, book, OFFICERS[1], &Statement::Approval { proposal });
+}
+
+/// A follower that kept up has these alerts at the edit, and cannot know what gauge 0 reports later.
+#[test]
+fn a_follower_that_comes_late_to_an_edit_alerts_at_the_last_readings_of_drowned_gauges() {
+    let rules = |above: u8| {
+        let own = [
+            ("back", "gauge-0 = 0 }"),
+            ("codes", "gauge-3 = 3 }"),
+            ("two", "gauge-1 = 1, gauge-2 = 2 }\nagree = 2"),
+        ];
+        let keys = format!("kind = 'level'\nabove = {above}\nvalid = [0, 12]\nsilent_after = '1m'");
+        let own =
+            own.map(|(name, gauges)| format!("[[rule]]\nname = '{name}'\ngauges = {{ {gauges}\n{keys}\n"));
+        format!("sender = 'a@b'\n{}", own.concat())
+    };
+    let (guided, _, floods) = Guided::with_history(|log| {
+        let report = |log: &mut MadeUpLog, gauge, mm| {
+            let index = log.size();
+            log.log(&[(SensorId(gauge), 1_000 * log.seconds, mm)]);
+            index
+        };
+        log.grow_to(100, 4..8);
+        let mut book = enrol(log);
+        adopt(log, &mut book, &rules(6));
+        let [back, _, codes] = [0, 1, 3].map(|gauge| report(log, gauge, 5_000));
+        for _ in 0..30 {
+            log.grow_to(log.size() + 300, 4..8);
+            report(log, 3, 99_000);
+        }
+        log.grow_to(70_000, 4..8);
+        let two = report(log, 2, 5_000);
+        adopt(log, &mut book, &rules(4));
+        log.grow_to(72_000, 4..8);
+        report(log, 0, 5_100);
+        log.grow_to(72_100, 4..8);
+        [format!("-{back}-back.xml"), format!("-{codes}-codes.xml"), format!("-{two}-two.xml")]
+    });
+    let site = &guided.site;
+    let _follower = follow(site, "late", "--logged-rules");
+    let files = documents(site, "late", 3);
+    assert!(
+        files.len() == 3 && files.iter().zip(&floods).all(|(it, end)| it.ends_with(end)),
+        "{files:?}, not {floods:?}"
+    );
+    site.run(&format!("verify late/{}", files.join(" late/")), "");
+}
+
 /// Its officers have made rules and suspended gauge 7, in the first segment of a history that is old enough to drop.
 fn with_old_statements() -> Guided {
     let (guided, ..) = Guided::with_history(|log| {
-        let (mut change, mut book) = (Change::to(&log.valley.roster), Book::default());
-        let record =
-            |id: SensorId| (id, SensorRecord::of_officer(secret(id).public(), format!("officer-{id}")));
-        change.sensors.extend(OFFICERS.map(record));
         log.grow_to(100, 1..7);
-        log.enact(&change);
-        say(log, &mut book, OFFICERS[0], &Statement::Rules { text: RULES.into(), reason: "why".into() });
-        let now = LogTime::from_bits(log.seconds);
-        let proposal = book.proposals(&log.valley.roster, log.size(), now).next().expect("a proposal").digest;
-        say(log, &mut book, OFFICERS[1], &Statement::Approval { proposal });
+        let mut book = enrol(log);
+        adopt(log, &mut book, RULES);
         let suspension =
             Statement::Suspension { gauge: SensorId(7), seconds: 30 * 86_400, reason: "why".into() };
         say(log, &mut book, OFFICERS[1], &suspension);
