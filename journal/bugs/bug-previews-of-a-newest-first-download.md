@@ -14,7 +14,10 @@ If the last rows have come newest first, twelve places go to the latest dates am
 
 ## What it costs
 
-A sum of rain over more than 16 rows of one download is still not seen until it is saved, since a node holds no more previews of a gauge. `known_issue_the_previews_of_a_download_of_over_16_rows_lack_some_of_its_rain` shows that.
+A sum of rain over more than 16 rows of one download was still not seen until it was saved, since a node holds no more previews of a gauge.
+
+A later fix packs the previews of rows that come together. Nodes and followers already took packs, so only the gauge changed, and it signs no more than before. To have nodes hold more previews would cost them memory and signatures in just an outage. To pack all rows would sign a steady gauge's last pack anew for each row, and its versions would push the older packs out.
+The limit moves to what 16 entries hold, which is 691 rows at most, and fewer for rows of many values. A long download is read from the spool up to about a dozen times, which we did not time. The tests are `the_previews_of_a_download_have_all_its_rain_or_hundreds_of_its_newest_rows` and `the_rain_of_a_long_download_raises_an_unsaved_alert`.
 
 ## The test
 

@@ -38,9 +38,13 @@ impl SensorSecret {
 
     /// Signs a reading as a [preview](Unsealed::Preview).
     pub fn sign_preview(&self, network: &Hash, reading: Reading) -> Result<Unsealed> {
-        let payload = Payload::Reading(reading);
-        let message = Unsealed::Preview(Entry::new(&payload, [0; 64])?).message(network);
-        Entry::new(&payload, self.0.sign(&message).to_bytes()).map(Unsealed::Preview)
+        self.sign_as_preview(network, &Payload::Reading(reading))
+    }
+
+    /// The same for a reading or a pack.
+    pub fn sign_as_preview(&self, network: &Hash, payload: &dyn Signable) -> Result<Unsealed> {
+        let message = Unsealed::Preview(Entry::new(payload, [0; 64])?).message(network);
+        Entry::new(payload, self.0.sign(&message).to_bytes()).map(Unsealed::Preview)
     }
 
     /// Signs the question where this sensor's entries end, which a private log answers if that is not past `up_to`.

@@ -1,6 +1,6 @@
 //! A look at the end of the backlog, which changes nothing.
 
-use tidewatch_proof::Reading;
+use tidewatch_proof::{Pack, Reading};
 
 use super::Spool;
 use super::rows::Stored;
@@ -9,6 +9,24 @@ use super::rows::Stored;
 const LOOKED_AT_MAX: u64 = 8_192;
 
 impl Spool {
+    /// The same as [`newest_waiting`](Self::newest_waiting), in so many runs that each fit in one entry. The last row is alone.
+    pub(crate) fn newest_in_runs(&self, count: usize) -> Vec<Vec<Reading>> {
+        let mut rows = count * Pack::READINGS_MAX;
+        loop {
+            let (readings, mut runs) = (self.newest_waiting(rows), Vec::new());
+            let mut rest = &readings[..];
+            while !rest.is_empty() {
+                let pack = Pack::of_first(&rest[..rest.len() - 1]).filter(|_| readings.len() > count);
+                runs.extend(rest.split_off(..pack.map_or(1, |it| it.count())).map(<[_]>::to_vec));
+            }
+            if runs.len() <= count {
+                return runs;
+            }
+            // Each step takes out at least a quarter, since it reads the spool again.
+            rows = (readings.len() * count / runs.len()).min(readings.len() * 3 / 4).max(count);
+        }
+    }
+
     /// So many readings that still wait, each under the number that it has or is likely to get. They are the last ones. If
     /// those have come newest first, most places go to the latest dates.
     pub(crate) fn newest_waiting(&self, count: usize) -> Vec<Reading> {

@@ -158,22 +158,38 @@ fn the_newest_rows_of_a_backlog_are_those_with_the_latest_dates_if_they_came_new
     }
 }
 
-/// A node holds 16 previews of a gauge, so in an outage no follower sees the sum of a longer download.
 #[test]
-#[should_panic(expected = "rain is left out of the previews")]
-fn known_issue_the_previews_of_a_download_of_over_16_rows_lack_some_of_its_rain() {
+fn the_previews_of_a_download_have_all_its_rain_or_hundreds_of_its_newest_rows() {
+    for (count, is_reversed) in
+        [1, 16, 17, 30, 300, 3_000].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut spool, mut seconds) = (open(&MemoryDisk::new()), Vec::from_iter(0..count));
+        spool.rain = "rain.period = '1s'".parse::<Declaration>().unwrap().rain();
+        let amount = |second| {
+            let measurements = vec!["rain=1".parse().unwrap()];
+            Row::new(Sample { measurements, ..row(second, 1, true).sample }, true)
+        };
+        if is_reversed {
+            seconds.reverse();
+        }
+        give(&mut spool, message(seconds.into_iter().map(amount))).unwrap();
+        let runs = spool.newest_in_runs(16);
+        let fits =
+            |run: &Vec<_>| tidewatch_proof::Pack::of_first(run).map_or(1, |it| it.count()) == run.len();
+        assert!(runs.len() <= 16 && runs.iter().all(fits), "{count} rows");
+        let dates = BTreeSet::from_iter(runs.concat().iter().map(|it| it.time_ms));
+        let mut newest = (0..count).rev().take(300).map(|second| row(second, 1, true).sample.time_ms);
+        assert!(newest.all(|it| dates.contains(&it)), "rain is left out of the previews of {count} rows");
+    }
+}
+
+#[test]
+#[should_panic(expected = "rows are left out of the previews")]
+fn known_issue_the_previews_of_a_download_of_a_thousand_rows_have_them_all() {
     let mut spool = open(&MemoryDisk::new());
-    spool.rain = "rain.period = '1s'".parse::<Declaration>().unwrap().rain();
-    let amount = |second| {
-        let measurements = vec!["rain=1".parse().unwrap()];
-        Row::new(Sample { measurements, ..row(second, 1, true).sample }, true)
-    };
-    give(&mut spool, message((0..30).map(amount))).unwrap();
-    let previews = spool.newest_waiting(tidewatch_client::api::UNSEALED_EACH_MAX);
-    assert!(
-        previews.iter().map(|it| it.measurements[0].value).sum::<i32>() == 30,
-        "rain is left out of the previews"
-    );
+    take(&mut spool, 0..1_000, true).unwrap();
+    let previews = spool.newest_in_runs(tidewatch_client::api::UNSEALED_EACH_MAX).concat();
+    assert!(previews.len() == 1_000, "rows are left out of the previews");
 }
 
 #[test]
