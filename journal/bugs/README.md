@@ -665,3 +665,6 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A node that returned to resting peers behind a NAT saved nothing for 22 s](bug-resting-peers-missed-a-returning-node.md)
 - [Replayed datagrams kept a valley at one round at a time](bug-replayed-stamps-throttled-a-valley.md)
 - [A restored volume outranked votes that came after the restore](bug-restored-volume-outranked-later-votes.md)
+- [A full disk and a restart lost a webhook's unsaved alert](bug-full-disk-lost-an-unsaved-alert.md)
+- [The alert of a drowned gauge depended on the follower's pace](bug-drowned-gauges-alert-depended-on-pace.md)
+- [A level that is signed in doubt raises an alert](bug-doubted-level-raises-an-alert.md)

@@ -28,6 +28,9 @@ But what a thief gains is only the time that was left. So a suspension of over a
 No design can bound when an approval takes effect. Whatever entry makes it count, be that the approval, a confirmation or a later mark, can be ordered just before the quorum goes, and is sealed when it returns.
 A bound on when it was *saved* needs the mark that dates it, which light followers and books lack. To make a version void after a leap would as often undo a threshold that was lowered in time. Doubt for the changed rules would be safe, but only followers that saw the leap would have it. We built none of these.
 
+A second look, also on paper, found one of those reasons wrong. Any follower can fetch the mark that dates an approval, as documents do, so all could have the doubt. But the expected failure asks for a void version, and that is unsafe: an approval that lowers a threshold and is saved a second before the outage leaves the same log.
+The doubt would give `unknown` and no alert, at every gate, until two officers sign again, and just after an outage. It also needs a rule for a mark that only absent archives have, and the same doubt on the page. That is the fix to try next.
+
 ## What it cost
 
 The oracle ran 10,000 new worlds from each of the seeds 31,000,000 and 47,000,000, before and after these changes and that for clocks in a backlog.

@@ -2,7 +2,9 @@
 //!
 //! Each waits as a file beside the bookmark until the receiver has answered 2xx, and the bookmark passes it only once that
 //! file is synced. So nothing else ever waits for the receiver, and a restart needs no node to send what is owed.
+//! An unsaved alert that the folder refuses waits in the [`Reserve`].
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{fs, io};
@@ -18,6 +20,7 @@ use tokio::time::{Instant, sleep};
 use super::parcels::{PAUSES, Parcel, Parcels, Passing, Witness};
 use super::posted::Posted;
 use super::refused::Subject;
+use super::reserve::{Record, Reserve};
 use super::trouble::Trouble;
 use super::webhook::{Failure, Receiver, Webhook};
 use super::{FollowError, Notify};
@@ -47,7 +50,20 @@ pub(super) struct Courier<R = Webhook> {
 
 struct Filing {
     posted: Posted,
+    reserve: Reserve,
+    /// The alerts that an earlier run has left in the reserve, until they are offered again. They then go out once more, since a
+    /// bookmark that the disk refused can have put an older all-clear behind them.
+    rescued: BTreeSet<String>,
     next_number: u64,
+}
+
+impl Filing {
+    /// A record that stays is only sent again by the next run.
+    async fn release(&mut self, number: u64) {
+        if let Some(erase) = self.reserve.erase(number) {
+            blocking(erase).await.ok();
+        }
+    }
 }
 
 impl<R: Receiver> Courier<R> {
@@ -62,20 +78,18 @@ impl<R: Receiver> Courier<R> {
             let parts = stem.and_then(|it| it.split_once('-'));
             if let Some((Ok(number), identifier)) = parts.map(|(number, rest)| (number.parse(), rest.into()))
             {
-                let body = fs::read(file.path()).ok().and_then(|it| serde_json::from_slice(&it).ok());
-                let body: Value = body.unwrap_or_default();
-                let is_alert = body["event"] == "alert";
-                let parcel = Parcel {
-                    number,
-                    identifier,
-                    is_alert,
-                    unfiled: None,
-                    is_inherited: true,
-                    errors: 0,
-                    is_blamed: false,
-                };
-                left.push((subject_of(&body, roster).unwrap_or((name, None)), parcel, is_late));
+                let body = fs::read(file.path()).unwrap_or_default();
+                let (subject, parcel) = inherit(number, identifier, &body, roster);
+                left.push((subject.unwrap_or((name, None)), parcel, is_late));
             }
+        }
+        let (reserve, records) = Reserve::open(bookmark.with_added_extension("reserve"));
+        let rescued = BTreeSet::from_iter(records.iter().map(|it| it.identifier.clone()));
+        left.retain(|(_, parcel, _)| records.iter().all(|it| it.number != parcel.number));
+        for Record { number, identifier, body } in records {
+            let (subject, parcel) = inherit(number, identifier, &body, roster);
+            let subject = subject.unwrap_or_else(|| (parcel.identifier.clone(), None));
+            left.push((subject, Parcel { unfiled: Some(body.into()), ..parcel }, false));
         }
         left.sort_by_key(|(_, parcel, _)| parcel.number);
         let next_number = left.last().map_or(0, |(_, last, _)| last.number.saturating_add(1));
@@ -89,12 +103,12 @@ impl<R: Receiver> Courier<R> {
         );
         // Its file is not synced, so a power cut can leave an older one.
         parcels.witness = read_witness(&taken, roster).filter(|it| posted.is_last(&it.identifier));
-        let filing = Filing { posted, next_number }.into();
+        let filing = Filing { posted, reserve, rescued, next_number }.into();
         Ok(Self { to, folder, taken, parcels: parcels.into(), arrival: Default::default(), filing })
     }
 
-    /// Takes on a document, which has a `draft` unless it is not saved. After an error it is still posted, but would not
-    /// outlast a restart, so it must be offered again.
+    /// Takes on a document, which has a `draft` unless it is not saved. After an error it is still posted, but a saved one
+    /// would not outlast a restart, so it must be offered again.
     ///
     /// A restart offers each subject's last documents again. Those that an earlier run had are repeats, unless one `is_in_order`
     /// and follows one that no run is known to have had. So the last of the outbox is always the last to be posted.
@@ -107,7 +121,8 @@ impl<R: Receiver> Courier<R> {
         is_in_order: bool,
     ) -> Result<(), FollowError> {
         let (mut filing, identifier) = (self.filing.lock().await, &message.identifier);
-        let is_open = is_in_order && self.parcels().opened.contains(subject);
+        let is_open =
+            filing.rescued.remove(identifier) || is_in_order && self.parcels().opened.contains(subject);
         let waiting = self
             .parcels()
             .find(subject, identifier)
@@ -122,7 +137,12 @@ impl<R: Receiver> Courier<R> {
         let (number, body) = (filing.next_number, body(roster, subject, message, draft));
         filing.next_number = number.saturating_add(1);
         let filed = self.write(number, identifier, body.clone()).await;
+        if filed.is_err() && draft.is_none() {
+            let record = Record { number, identifier: identifier.clone(), body: body.to_vec() };
+            blocking(filing.reserve.keep(&record)).await.ok();
+        }
         if let Some((_, earlier, _)) = waiting {
+            filing.release(earlier).await;
             self.parcels().remove(subject, earlier);
             let path = self.file(earlier, identifier);
             blocking(move || fs::remove_file(path)).await.ok();
@@ -325,6 +345,7 @@ impl<R: Receiver> Courier<R> {
                 .or_else(|why| if is_owed_no_more { fs::remove_file(path) } else { Err(why) })
         };
         blocking(put_away).await.ok();
+        filing.release(*number).await;
         self.parcels().remove(subject, *number);
     }
 
@@ -341,6 +362,22 @@ impl<R: Receiver> Courier<R> {
     fn parcels(&self) -> MutexGuard<'_, Parcels> {
         self.parcels.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// A document that an earlier run has left, with its subject if its body is whole.
+fn inherit(number: u64, identifier: String, body: &[u8], roster: &Roster) -> (Option<Subject>, Parcel) {
+    let body: Value = serde_json::from_slice(body).unwrap_or_default();
+    let is_alert = body["event"] == "alert";
+    let parcel = Parcel {
+        number,
+        identifier,
+        is_alert,
+        unfiled: None,
+        is_inherited: true,
+        errors: 0,
+        is_blamed: false,
+    };
+    (subject_of(&body, roster), parcel)
 }
 
 fn given_up(Parcel { identifier, .. }: &Parcel) -> String {

@@ -259,8 +259,7 @@ async fn a_late_document_that_always_fails_holds_up_nothing_and_is_given_up() {
 
 /// No bookmark offers an unsaved alert again. A file in the folder's place stands for a disk that refuses it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the unsaved alert is lost")]
-async fn known_issue_an_unsaved_alert_outlasts_a_full_disk_and_a_restart() {
+async fn an_unsaved_alert_outlasts_a_full_disk_and_a_restart() {
     let rig = Rig::new(|_| (7, Ok(())));
     let (bookmark, folder) = (rig.folder.path().join("place"), rig.folder.path().join("place.webhook"));
     let courier = Courier::open(rig.pager.clone(), (&bookmark, "id".into()), &rig.roster).unwrap();
@@ -270,6 +269,8 @@ async fn known_issue_an_unsaved_alert_outlasts_a_full_disk_and_a_restart() {
     fs::remove_file(&folder).unwrap();
     rig.live([], 60_000).await;
     assert_eq!(rig.taken(), ["unsaved"], "the unsaved alert is lost");
+    rig.live([("a", 0, 1)], 60_000).await;
+    assert_eq!(rig.taken(), ["unsaved", "a-0-1"], "it is posted again");
 }
 
 /// It has never taken a document, so there is no witness.
