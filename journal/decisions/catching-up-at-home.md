@@ -71,7 +71,7 @@ These are simulated, and each figure is one run.
 | The answers | 60 of 300 nodes come back. Certificates across in that second, Mbit/s | 5.8 | 1.1 |
 
 Our first cure for the short history let its waves leave half a second apart, so that liars at home could gain little. The first node needed over a second on a narrow link, so everybody left all the same, and offered 150 Mbit/s.
-The waves now keep their 4 s. Liars cannot use that against a running node, since the rule holds only at a start. Counting only the site's carriers toward the crowd failed too, because nodes that have just started are not yet carriers to each other.
+The waves now keep their 4 s, [unless the log stands still](../bugs/bug-site-waited-for-its-first-nodes.md). Liars cannot use that against a running node, since the rule holds only at a start. Counting only the site's carriers toward the crowd failed too, because nodes that have just started are not yet carriers to each other.
 
 A large site that was cut off, and not restarted, still fetches a short history once for each node.
 

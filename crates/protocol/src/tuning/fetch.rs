@@ -71,6 +71,9 @@ pub(crate) const MILESTONES_MAX: usize = 2;
 pub(crate) const HOME_FIRST_WAIT: Duration = Duration::from_millis(500);
 pub(crate) const HOME_WAIT: Duration = Duration::from_secs(4);
 
+/// Once the valley's log has stood still for so long, a crowd's waves for a short history are only the first wait apart.
+pub(crate) const HOME_STANDSTILL: Duration = Duration::from_secs(2);
+
 /// Even a short history waits for home if so many more of the site's nodes lack it than hold it. That holds only while a
 /// node starts, which liars cannot bring about.
 pub(crate) const HOME_CROWD: usize = 16;

@@ -16,7 +16,7 @@ use super::piece::{Piece, State};
 use crate::Time;
 use crate::context::Context;
 use crate::tuning::{
-    HOME_CROWD, HOME_FIRST_WAIT, HOME_GAIN_MIN, HOME_WAIT, MILESTONE_ENTRIES, MILESTONES_MAX,
+    HOME_CROWD, HOME_FIRST_WAIT, HOME_GAIN_MIN, HOME_STANDSTILL, HOME_WAIT, MILESTONE_ENTRIES, MILESTONES_MAX,
 };
 
 #[derive(Default)]
@@ -28,6 +28,8 @@ pub(super) struct Home {
     /// Whether those are only its [`feeders`], which decline a piece until they have it themselves.
     pub(super) is_in_line: bool,
     stay: Option<Stay>,
+    /// The size of the newest seal's log, and since when that is known.
+    newest: (u64, Time),
     /// Whether the node has yet to serve.
     pub(super) is_starting: bool,
 }
@@ -73,6 +75,12 @@ impl Home {
         if long.is_none() && !is_served && !is_crowd {
             return self.forget();
         }
+        if self.newest.0 != size + behind {
+            self.newest = (size + behind, cx.now);
+        }
+        // A log that stands still may be waiting for this site, and leaves the backhaul free.
+        let is_awaited = long.is_none() && is_crowd && cx.is_due(self.newest.1 + HOME_STANDSTILL);
+        let wave = if is_awaited { HOME_FIRST_WAIT } else { HOME_WAIT };
         let rank = laggards.partition_point(|&peer| peer < cx.me);
         // If all asked the first, its one link would have to feed the whole site.
         let is_fed = rank > 0 && !cx.is_due(grown_at + HOME_FIRST_WAIT);
@@ -84,11 +92,11 @@ impl Home {
         if let Stay::Home { since, behind: before, has_gained } = *stay {
             let waves = (rank + 1).next_power_of_two().ilog2() + u32::from(has_gained);
             // In a crowd it takes seconds until the first piece has come down the line.
-            if laggards.len() > HOME_CROWD && rank > 0 && !cx.is_due(since + HOME_WAIT * waves / 2) {
+            if laggards.len() > HOME_CROWD && rank > 0 && !cx.is_due(since + wave * waves / 2) {
                 (self.sources, self.is_in_line) =
                     (feeders(&[&signers[..], &laggards[..rank]].concat()), true);
             }
-            let patience = HOME_FIRST_WAIT + cx.inflow.retry(&cx.timers) * 2 + HOME_WAIT * waves;
+            let patience = HOME_FIRST_WAIT + cx.inflow.retry(&cx.timers) * 2 + wave * waves;
             if behind + HOME_GAIN_MIN.min(before / 8) < before {
                 *stay = Stay::Home { since: cx.now, behind, has_gained: true };
             } else if self.sources.is_empty() || cx.is_due(since + patience) {

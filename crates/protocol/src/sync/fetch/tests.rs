@@ -278,3 +278,22 @@ fn a_crowd_keeps_its_line_while_the_history_comes_down_it_and_then_asks_all() {
     assert_eq!(sources(5_000), Vec::from_iter((24..=49).map(NodeId)));
     assert_eq!(sources(15_000).len(), 99);
 }
+
+/// The log waited 15 s for a site whose first four nodes had a thin link.
+#[test]
+fn a_crowd_waits_long_for_a_short_history_only_while_the_log_goes_on_without_it() {
+    let goes_abroad = |(size, grown)| {
+        let mut cx = Context { me: NodeId(19), ..Context::first_of(61, Time::from_secs(10)) };
+        cx.set_sites(tidewatch_proof::Sites::numbered((0..61).map(|node| u16::from(node >= 20))).into());
+        let (mut fetch, began) = (Fetch::default(), cx.now);
+        fetch.aim(&cx, Seal { signers: Signers::new(61), ..seal_of(size) });
+        fetch.set_starting(true);
+        for second in 0..=5 {
+            cx.now = began + Time::from_secs(second);
+            (0..20).for_each(|peer| cx.peers.heard(NodeId(peer), cx.now));
+            fetch.home.step(&mut cx, &fetch.targets, (0, size + grown * second), began);
+        }
+        fetch.home.place(PIECE_ENTRIES, &fetch.targets) == Where::Anywhere
+    };
+    assert_eq!([(4096, 0), (4096, 10), (100_000, 0)].map(goes_abroad), [true, false, false]);
+}
