@@ -152,8 +152,8 @@ func (p *Programs) askGate(id int, kind record.Kind, rules []string, source ...s
 }
 
 var (
-	identifier   = regexp.MustCompile(`<identifier>tidewatch-\w+-(\d+)(?:\.\d+)?-(\w+)(?:\.again\d+)?</identifier>`)
-	announcement = regexp.MustCompile(`^(?:ALERT|ENDED) tidewatch-\w+-(\d+)-(\w+)(?:\.again\d+)?:`)
+	identifier   = regexp.MustCompile(`<identifier>tidewatch-\w+-(\d+)(?:\.\d+)?-(\w+)(?:\.restored\d+)?(?:\.again\d+)?</identifier>`)
+	announcement = regexp.MustCompile(`^(?:ALERT|ENDED) tidewatch-\w+-(\d+)-(\w+)(?:\.restored\d+)?(?:\.again\d+)?:`)
 	again        = regexp.MustCompile(`^\S*\s?tidewatch-\S+\.again(\d+)`)
 	marked       = regexp.MustCompile(`<headline>[^<]*\(not saved\)`)
 	// Two followers may prove the same readings under different seals.
