@@ -584,6 +584,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A second offer in an empty folder lost its note](bug-second-offer-lost-its-note.md)
 - [`accept-move` passed a copy without its changes of the roster](bug-moved-folder-lacked-its-changes.md)
 - [A site that came back waited for its first nodes while the log stood still](bug-site-waited-for-its-first-nodes.md)
+- [A test took a true proof of freshness for a lie](bug-test-took-a-true-proof-for-a-lie.md)
 - [A message that passed for a header left a gate clear](bug-message-passes-for-a-header.md)
 - [Gauges behind one Modbus gateway starved each other](bug-modbus-gauges-starve-at-one-gateway.md)
 - [A name meant the wrong gauge](bug-name-looked-up-in-a-stale-roster.md)
