@@ -19,3 +19,18 @@ Status: fixed. One run of CI found it, on a commit whose code had passed there b
 **What failed.** Making the test wait for the last change was not enough. With the lower floor, the peak after 33 changes stood 3 to 9.9 MB above that after 3, against a limit of 10.5. We take that for the rosters that lagging threads still hold, of which 30 changes give more chances than 3. Trimming at the start as well gained 2 MB at most with 40,000 gauges, and was dropped.
 
 **The tests.** `a_node_gives_back_the_memory_in_which_it_has_read_changes_of_the_roster` fails without the fix. The old test keeps its 30 changes and its 10 MB, but reads the peak of a further start, which has no such race. It leaves out the program's own mapped pages, which varied by 8 MB with the kernel's cache. It also holds live blocks to 5 MB, and the peak during the changes to the promised 128 MB. The peaks now differ by 3.4 MB at most, with or without slow syncs.
+
+A second reader found the test weaker in one respect: the peak during the changes is held only to 128 MB.
+
+**The cost.** Release builds of 48088cfe and 66850b8f, which has all other fixes too, ran in turn on a quiet machine of 32 cores, three times each:
+
+| | 48088cfe | 66850b8f |
+|---|--:|--:|
+| `benchmarks/rates steady`, p99 in s at 130,000 a second | 0.37, 0.38, 0.32 | 0.33, 0.29, 0.23 |
+| At 160,000 | 0.62, 0.47, 0.47 | 0.64, 0.34, 0.35 |
+| At 200,000, which is about the limit | not all saved, 0.82, 0.90 | 1.9, 0.52, 2.2 and not drained |
+| `valley` on 100 nodes, seeds 2 and 3: p99 in s | 0.30 to 0.40 | 0.30 to 0.60 |
+| A node's CPU in ms/s | 137 to 153 | 142 to 161 |
+| A node's memory in MB | 40 | 43 to 44 |
+
+The ranges of time overlap. The 4 MB more on 100 nodes are not traced. Both programs' drills said that they had missed a limit, and we did not keep which.

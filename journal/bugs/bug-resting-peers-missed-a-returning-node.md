@@ -20,3 +20,5 @@ On real nodes on a loaded machine, the wait fell from 22 s to 5.9 s. It takes 3 
 ## The cost
 
 A resting valley with no node to spare runs a round whenever a probe is lost to a peer that has been quiet for 3 s.
+
+An independent test then measured the cost on real nodes. With dead nodes and 20% loss, a round ran every 4 to 5 s, also with one or two nodes to spare. Bare quorums of 16 and 40 nodes sent 3.4 to 5.6 kB/s a node, against 1 to 1.5 before. We kept the fix, since a stop of 22 s is worse.

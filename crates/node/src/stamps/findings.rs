@@ -17,8 +17,6 @@ pub(super) struct Findings {
     pub(super) birth: Option<u128>,
     pub(super) journal: Progress,
     pub(super) has_entries: bool,
-    /// The date of the roster's last restore, if the folder's log has no round from after that.
-    pub(super) restore: Option<u32>,
     pub(super) outer: Vec<Outer>,
     pub(super) machine: Option<Hash>,
     pub(super) boot: Option<Hash>,
@@ -67,7 +65,8 @@ impl Findings {
         }
         // A restore outranks all that came before it. Its command sees the key's stamp, but may not see the service's others.
         let is_overruled = |outer: &Outer, stamp: &OuterStamp| {
-            is_unused && self.precedes_folder(stamp) && outer.kind != Kind::BesideKey
+            let is_of_other = self.stamp.as_ref().is_some_and(|own| own.lineage != stamp.lineage);
+            is_unused && is_of_other && outer.kind != Kind::BesideKey
         };
         let lacked =
             self.legible().find(|(outer, it)| !self.answers_for(it.voted) && !is_overruled(outer, it));
@@ -82,15 +81,12 @@ impl Findings {
 
     /// Has a restore that was made on another machine outrank the votes on other folders, as it would have here.
     pub(super) fn bring_restore_home(&mut self) {
-        let outranked = self.legible().filter(|(_, it)| self.is_restored() && self.precedes_folder(it));
-        let votes = Vec::from_iter(outranked.map(|(_, it)| it.voted));
+        let Some(lineage) = self.stamp.as_ref().filter(|_| self.is_restored()).map(|it| it.lineage) else {
+            return;
+        };
+        let votes =
+            Vec::from_iter(self.legible().filter(|(_, it)| it.lineage != lineage).map(|(_, it)| it.voted));
         self.stamp.iter_mut().for_each(|stamp| stamp.ancestors.extend(&votes));
-    }
-
-    /// Whether a vote was cast on another folder, and not under the restore that has made this one.
-    fn precedes_folder(&self, outer: &OuterStamp) -> bool {
-        self.stamp.as_ref().is_some_and(|own| own.lineage != outer.lineage)
-            && self.restore != Some(outer.restored_at)
     }
 
     /// A doubt that an honest move raises too.
@@ -131,9 +127,9 @@ impl Findings {
         self.legible().find(|(_, it)| it.voted > Progress::default()).map(|(outer, _)| outer.path.clone())
     }
 
-    /// The outer stamp that has seen the latest vote.
-    pub(super) fn voted(&self) -> OuterStamp {
-        self.legible().map(|(_, it)| *it).max_by_key(|it| (it.voted, it.restored_at)).unwrap_or_default()
+    /// The last vote that any outer stamp has seen.
+    pub(super) fn voted(&self) -> Progress {
+        self.legible().map(|(_, it)| it.voted).max().unwrap_or_default()
     }
 
     /// The ancestors of a life that begins now, oldest first. Its journal holds all these votes, or counts as lost.

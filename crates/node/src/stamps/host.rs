@@ -10,7 +10,7 @@ use std::{env, io};
 
 use nix::sys::statfs::{FsType, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, statfs};
 use tidewatch_disk::{Disk, DiskFile, FolderDisk};
-use tidewatch_proof::{Hash, Params};
+use tidewatch_proof::Hash;
 
 use super::migrate;
 use super::stamp::{Anchor, Checked, Kind, OuterStamp, Progress, Stamp, contents};
@@ -23,8 +23,6 @@ const RAMFS_MAGIC: FsType = FsType(0x8584_58f6_u32 as _);
 pub(super) struct Host {
     /// Stands for the network and the node's key.
     pub(super) owner: Hash,
-    /// Those of the roster that the node's config names.
-    pub(super) params: Params,
     pub(super) machine: Option<Hash>,
     pub(super) boot: Option<Hash>,
     pub(super) data: PathBuf,
@@ -77,7 +75,6 @@ impl Host {
             fs::read_to_string(MACHINE_ID).ok().filter(|id| has_lasting_id && id.trim().len() == 32);
         Ok(Self {
             owner: *blake3::keyed_hash(&node.roster.params().network, &node.secret.public().key).as_bytes(),
-            params: node.roster.params(),
             machine: machine.map(|id| blake3::derive_key("tidewatch/2/machine", id.trim().as_bytes())),
             boot: fs::read(BOOT_ID).ok().map(|id| blake3::derive_key("tidewatch/3/boot", &id)),
             data: std::path::absolute(&node.config.data)?,

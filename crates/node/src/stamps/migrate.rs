@@ -1,4 +1,4 @@
-//! Earlier formats of stamps. The first was the same inside the folder and outside it, and numbered lives by the clock.
+//! The first format of stamps, which was the same inside the folder and outside it, and numbered lives by the clock.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_proof::Hash;
@@ -23,18 +23,6 @@ impl Checked for First {
     const CONTEXT: &str = "tidewatch/2/stamp";
 }
 
-/// An outer stamp that names no restore.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Undated {
-    owner: Hash,
-    lineage: Hash,
-    voted: Progress,
-}
-
-impl Checked for Undated {
-    const CONTEXT: &str = "tidewatch/3/outer-stamp";
-}
-
 /// It names no boot, so an upgrade passes for a restart in this one. With no ancestors, it answers for all earlier lives.
 pub(super) fn stamp(bytes: &[u8], boot: Option<Hash>) -> Option<Stamp> {
     let First { owner, lineage, progress, serial, birth, machine, .. } = First::decode(bytes)?;
@@ -44,9 +32,6 @@ pub(super) fn stamp(bytes: &[u8], boot: Option<Hash>) -> Option<Stamp> {
 }
 
 pub(super) fn outer_stamp(bytes: &[u8]) -> Option<OuterStamp> {
-    let Undated { owner, lineage, voted } = Undated::decode(bytes).or_else(|| {
-        let First { owner, lineage, progress: voted, .. } = First::decode(bytes)?;
-        Some(Undated { owner, lineage: lineage.unwrap_or_default(), voted })
-    })?;
-    Some(OuterStamp { owner, lineage, voted, restored_at: 0 })
+    let First { owner, lineage, progress: voted, .. } = First::decode(bytes)?;
+    Some(OuterStamp { owner, lineage: lineage.unwrap_or_default(), voted })
 }

@@ -23,7 +23,6 @@ use std::io;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
-use tidewatch_proof::{Params, epoch_of};
 use tidewatch_protocol::{Log, Recovered, disown_journal, journal_memory, reset_journal};
 use tidewatch_store::Store;
 use tracing::warn;
@@ -73,11 +72,7 @@ impl Stamps {
         let is_witness = |it: &Outer| {
             it.kind == Kind::ByLineage && host.runtime.as_ref().is_some_and(|run| it.path.starts_with(run))
         };
-        let (params, round) = (host.params, store.reader().seal().map(|seal| seal.head.round));
-        let is_before_restore =
-            round.is_none_or(|round| round <= Params { epoch: epoch_of(round), ..params }.base());
         let found = Findings {
-            restore: (params.restored_at > 0 && is_before_restore).then_some(params.restored_at),
             is_witnessed: outer.iter().any(is_witness),
             stamp: pair.newer().cloned(),
             birth: pair.birth(),
@@ -148,7 +143,7 @@ impl Stamps {
         }
         // The folder answers for a vote before it passes that on, and names an anchor only once that is durable.
         self.renew(&stamp)?;
-        let outer = OuterStamp { owner: stamp.owner, lineage: stamp.lineage, ..self.found.voted() };
+        let outer = OuterStamp { owner: stamp.owner, lineage: stamp.lineage, voted: self.found.voted() };
         let written = self.host.places(Some(&stamp)).into_iter().filter(|it| it.write(&outer, false).is_ok());
         stamp.anchor = written.filter_map(|place| place.as_anchor()).max_by_key(|it| it.kind);
         self.renew(&stamp)?;

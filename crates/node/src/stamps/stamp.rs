@@ -51,8 +51,6 @@ pub(super) struct OuterStamp {
     pub(super) lineage: Hash,
     /// The node's last vote, on whichever folder. It is the default if there was none.
     pub(super) voted: Progress,
-    /// The date of the last restore in the roster that it was cast under, or 0.
-    pub(super) restored_at: u32,
 }
 
 /// Where an outer stamp lies. The later ones are less likely to be put back with the folder.
@@ -95,7 +93,7 @@ impl Checked for Stamp {
 }
 
 impl Checked for OuterStamp {
-    const CONTEXT: &str = "tidewatch/4/outer-stamp";
+    const CONTEXT: &str = "tidewatch/3/outer-stamp";
 }
 
 pub(super) fn contents(file: &dyn DiskFile) -> io::Result<Vec<u8>> {

@@ -39,7 +39,7 @@ impl Life {
         let Self { host, mut pair, stamp, outer, .. } = self;
         let places = host.places(Some(&stamp));
         let newest = Newest(Arc::new(Mutex::new((stamp, outer))));
-        let (own, mut has_warned, voter) = (newest.clone(), false, bridge.clone());
+        let (own, mut has_warned) = (newest.clone(), false);
         let folder = Scribe::spawn(stopping, move |is_last| {
             let mut stamp = own.lock().0.clone();
             if bridge.has_passed_fence.get().is_some() {
@@ -64,7 +64,6 @@ impl Life {
             stamp.progress.batch = batch;
             if has_vote {
                 last.voted = stamp.progress;
-                last.restored_at = voter.place().standing.roster.params().restored_at;
                 outer.iter().for_each(|scribe| _ = scribe.bell.try_send(()));
             }
         });

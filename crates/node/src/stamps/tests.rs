@@ -8,12 +8,12 @@ use std::sync::{Arc, Mutex};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidewatch_disk::{Disk, MemoryDisk};
-use tidewatch_proof::{Hash, Params, Valley};
+use tidewatch_proof::{Hash, Valley};
 use tidewatch_protocol::{Log, Recovered, journal_memory, reset_journal};
 use tidewatch_store::{Owner, Store};
 
 use super::findings::Doubt;
-use super::host::{Files, Host, Place};
+use super::host::{Files, Host};
 use super::{Life, Stamps};
 
 const DATA: &str = "/volume/data";
@@ -37,7 +37,6 @@ impl Files for Folders {
 struct Machine {
     folders: Arc<Folders>,
     owner: (Owner, Hash),
-    params: Params,
     boot: u8,
     cache: &'static str,
 }
@@ -52,8 +51,7 @@ impl Machine {
     fn new() -> Self {
         let valley = Valley::new([1; 32], 4, 1).unwrap();
         let owner = (Owner::with_keys(&valley.roster, &valley.nodes[0].public()), [1; 32]);
-        let params = valley.roster.params();
-        let machine = Self { folders: Arc::default(), owner, params, boot: 0, cache: CACHE };
+        let machine = Self { folders: Arc::default(), owner, boot: 0, cache: CACHE };
         let mut store = Store::begin(machine.disk(DATA), machine.owner.0).unwrap();
         Stamps::read_on(machine.host(), &store).unwrap().declare_first_boot(&mut store).unwrap();
         store.declare_first_boot().unwrap();
@@ -70,7 +68,6 @@ impl Machine {
     fn host(&self) -> Host {
         Host {
             owner: self.owner.1,
-            params: self.params,
             machine: None,
             boot: Some([self.boot; 32]),
             data: DATA.into(),
@@ -135,7 +132,6 @@ impl Running {
         reset_journal(&mut self.store, Some(0))?;
         self.life.stamp.progress.batch = self.store.last_batch();
         self.life.outer.voted = self.life.stamp.progress;
-        self.life.outer.restored_at = self.life.host.params.restored_at;
         Ok(())
     }
 
@@ -228,15 +224,6 @@ fn a_volume_in_a_new_container_is_adrift_however_often_it_is_put_back() {
         assert!(machine.start().unwrap().is_lost);
         machine.cut_power(0);
     }
-}
-
-/// It looks just like a snapshot that was put back. More than f such nodes stop the valley.
-#[test]
-#[should_panic(expected = "its journal is given up")]
-fn known_issue_the_last_volume_keeps_its_journal_in_a_new_container_without_a_cache() {
-    let machine = Machine::used();
-    machine.empty(&[CACHE, RUN]);
-    assert!(!machine.start().unwrap().is_lost, "its journal is given up");
 }
 
 #[test]
@@ -401,41 +388,15 @@ fn a_folder_that_was_restored_elsewhere_is_accepted_until_the_node_has_voted_on_
     assert!(bring().unwrap_err().to_string().contains("is older"));
 }
 
-/// The restore's command has no sight of the cache, and the volume holds the key's stamp.
+/// The stamps hold no round, so those in the cache look just as they would from before the restore.
 #[test]
-fn a_restored_volume_that_is_first_started_after_a_vote_on_another_is_in_doubt() {
-    for (earlier_restore, has_voted) in [(0, false), (0, true), (5, false), (5, true)] {
-        let mut machine = Machine::new();
-        machine.params.restored_at = earlier_restore;
-        machine.vote();
-        let cache = machine.disk(CACHE).snapshot();
-        machine.empty(&[KEY, CACHE, RUN]);
-        restore_on(&machine, true);
-        machine.put(CACHE, &cache);
-        machine.params.restored_at = 7;
-        let volume = [DATA, KEY].map(|folder| (folder, machine.disk(folder).snapshot()));
-        machine.empty(&[DATA]);
-        if has_voted {
-            machine.vote()
-        } else {
-            drop(machine.start().unwrap())
-        }
-        volume.iter().for_each(|(folder, disk)| machine.put(folder, disk));
-        assert_eq!((machine.doubt().is_some(), machine.accept_move().is_err()), (has_voted, has_voted));
-    }
+#[should_panic(expected = "it lacks a vote")]
+fn known_issue_a_restored_volume_that_is_first_started_after_a_vote_on_another_is_in_doubt() {
+    let machine = Machine::used();
+    restore_on(&machine, true);
+    let volume = [DATA, KEY].map(|folder| (folder, machine.disk(folder).snapshot()));
+    machine.empty(&[DATA]);
+    machine.vote();
+    volume.iter().for_each(|(folder, disk)| machine.put(folder, disk));
+    assert!(machine.doubt().is_some(), "it lacks a vote");
 }
-
-#[test]
-fn an_outer_stamp_that_48088cfe_has_written_keeps_its_vote() {
-    let (bytes, disk) = (hex::decode(OUTER_STAMP_OF_48088CFE.concat()).unwrap(), MemoryDisk::new());
-    let file = disk.create("stamp").unwrap();
-    file.write_at(0, &bytes).unwrap();
-    let stamp = Place::read(&*file, bytes.first_chunk().unwrap()).unwrap();
-    assert_eq!((stamp.voted.life, stamp.voted.batch, stamp.restored_at), (212_465_527, 5, 0));
-}
-
-const OUTER_STAMP_OF_48088CFE: [&str; 3] = [
-    "c233d98c069ed7fc7e7301be5df4c0d13d1bf184ca46ba7579e3d8752fe4c4c1f52e31aaa6b096cb",
-    "24daa07d05b261b19934e55d0371b84d737c0f68e80c9cec77f7a90c000000000500000000000000",
-    "ca71cd86602bb0ba44bee6a4b42be2143d920b4d5410f29318ad4afdc73c2e04",
-];
