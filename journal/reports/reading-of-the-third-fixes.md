@@ -13,6 +13,8 @@ An export that keeps one row for each local time, and keeps the later, looks lik
 
 So the change trades a safe fault of every such logger for a false date at a few. We would keep it, since it spares each steady logger two hours of `unknown` a year, and the error is one hour. The overlap needs an expected failure of its own.
 
+**That advice was wrong.** A test on real programs then showed that one lost or repeated row of an hourly logger is enough, which is common. [That bug's file](../bugs/bug-repeated-hour-is-skipped.md) has the outcome.
+
 ## The oracle's late suspensions
 
 The model is looser. A row that is dated in a suspension may alert if the valley worked for at most 60 s in the hour after the statement.
@@ -51,7 +53,7 @@ The change is right. A footer and a bad line that ends each download are the sam
 | A compressed file leaves a gap | Became a seeded test | It wants a gap just when rows are missing, which is stricter |
 | A gauge is revoked with half the nodes out of reach | Passes, with default options | It no longer has to end in 20 s. Adding a node is the expected failure |
 | A forged figure is false offline | Passes | A sum is the expected failure |
-| A restored volume is in doubt | Passes, with a restore that has a date | Votes of an earlier release are still overruled. That had no entry, and now has one |
+| A restored volume is in doubt | Passes, with a restore that has a date | We missed that its new stamps let a step back to the last release fork the log. A test on real programs found that, and [the fix was undone](../bugs/bug-restored-volume-outranked-later-votes.md) |
 | A gap for a bad level leaves the sum of rain | **Passes only as `_at_least`** | The figure is given, and not as whole. The known issues now say so |
 
 ## The others
@@ -65,3 +67,10 @@ The change is right. A footer and a bad line that ends each download are the sam
 - **A follower outlasts its pipe.** The old test pinned the fault, and its exit code is still demanded of a follower with no rules.
 - **The courier's list** is still exact, and has the four repeats.
 - **The audit's gaps, skipped rows, posts and jams** are narrower than they were. A forgery's late answer is only a remark, as before.
+
+## Later changes
+
+We read two more, and none of those that came after them.
+
+- **A new spool replaces no logged value.** Two tests wanted a differing value as an import, and now want it in `skipped`, behind the same gap. That is right: one row under an earlier `offset` looks the same, and would rewrite a true crest. A true correction then needs the officers, and the gauge says so.
+- **`liars_cannot_stand_in_for_nodes_that_…`** also waits for over ten rounds before it forbids a fresh view. By its author's count that adds a fifth of a second on an idle machine, and the assertion is the same, so it is as strict.
