@@ -89,19 +89,23 @@ struct Standing {
     client: IpAddr,
     came_ms: u64,
     answered_ms: Option<u64>,
+    /// The longest time between two of its answers.
+    pause_ms: u64,
 }
 
 /// The connection that has been quiet for longest. But a slow PLC is quiet too, so that is sought first among those that have
-/// never asked, unless they are few and have just come, and then among those of a client that has most of all.
+/// never asked, unless they are few and have just come, and then among those that have stopped asking,
+/// if one client's are most of all. Many PLCs can poll from one router's address.
 fn to_close(open: &[Standing], now_ms: u64) -> Option<usize> {
     let is_most =
         |is_one: &dyn Fn(&Standing) -> bool| 2 * open.iter().filter(|it| is_one(it)).count() > open.len();
     let are_most_mute = is_most(&|it| it.answered_ms.is_none());
+    let has_stopped = |it: &Standing| it.answered_ms.is_none_or(|ms| now_ms >= ms + 2 * it.pause_ms);
     let rank = |it: &Standing| {
         let is_idle = it.answered_ms.is_none() && (are_most_mute || now_ms >= it.came_ms + LIVELY_MS);
         (
             !is_idle,
-            !is_most(&|other| other.client == it.client),
+            !(has_stopped(it) && is_most(&|other| other.client == it.client && has_stopped(other))),
             it.answered_ms.map_or(it.came_ms, |ms| ms + LIVELY_MS),
         )
     };
@@ -152,13 +156,16 @@ impl Server {
                 open.remove(at).0.abort();
             }
             let (theirs, standing) =
-                watch::channel(Standing { client: client.ip(), came_ms, answered_ms: None });
+                watch::channel(Standing { client: client.ip(), came_ms, answered_ms: None, pause_ms: 0 });
             let back =
                 clients.lock().unwrap_or_else(PoisonError::into_inner).connect(client.ip(), Clocks::now());
             let (clients, mut first_ms) = (clients.clone(), None);
             let note = move || {
                 let now_ms = started.elapsed().as_millis() as u64;
-                theirs.send_modify(|it| it.answered_ms = Some(now_ms));
+                theirs.send_modify(|it| {
+                    let before_ms = it.answered_ms.replace(now_ms).unwrap_or(now_ms);
+                    it.pause_ms = it.pause_ms.max(now_ms - before_ms);
+                });
                 // Once is enough. More would have a client that polls beside this one wait each time.
                 if now_ms.saturating_sub(*first_ms.get_or_insert(now_ms)) >= LASTING_MS {
                     first_ms = Some(u64::MAX);
@@ -395,6 +402,19 @@ mod tests {
             };
             tokio::select! { () = clients => {}, never = server.accept() => never }
         }
+    }
+
+    #[test]
+    fn plcs_that_poll_from_one_address_keep_their_places_while_dead_connections_have_any() {
+        let standing = |host: u8, ms, pause_ms| Standing {
+            client: [10, 0, 0, host].into(),
+            came_ms: 0,
+            answered_ms: Some(ms),
+            pause_ms,
+        };
+        let live = (0..40).map(|it| standing(1, 99_000 + it, if it < 6 { 0 } else { 1_000 }));
+        let open = Vec::from_iter(live.chain((2..26).map(|host| standing(host, host.into(), 1))));
+        assert_eq!(to_close(&open, 100_000), Some(40));
     }
 
     /// The second server is of another valley, which anybody can make.
