@@ -71,6 +71,13 @@ fn a_follower_serves_its_gates_after_the_reader_of_its_pipe_has_ended() {
     wait_for_answer(&site, "r --state state", ALERT, "gauge-0");
 }
 
+#[test]
+fn a_follower_whose_rules_serve_nobody_ends_with_its_pipe() {
+    let site = Site::start();
+    site.submit(0, "level=1");
+    assert_eq!(code_unread(&site, "follow --json --rules rules.toml"), Some(1));
+}
+
 /// A supervisor that restarts only what has failed would leave the broker with no follower.
 #[test]
 fn a_follower_whose_other_outputs_end_with_its_pipe_has_failed() {
