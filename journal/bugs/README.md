@@ -670,3 +670,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A full disk and a restart lost a webhook's unsaved alert](bug-full-disk-lost-an-unsaved-alert.md)
 - [The alert of a drowned gauge depended on the follower's pace](bug-drowned-gauges-alert-depended-on-pace.md)
 - [A level that is signed in doubt raises an alert](bug-doubted-level-raises-an-alert.md)
+- [Bursts were told by their numbers alone](bug-bursts-were-told-by-numbers-alone.md)
+- [A node's large table lost a sum of tips](bug-late-tips-had-no-column.md)
+- [PLCs behind one address pushed each other out](bug-plcs-behind-a-router-lost-their-places.md)
+- [Rules alone kept a pipeline running](bug-rules-alone-kept-a-pipeline-running.md)

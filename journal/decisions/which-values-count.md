@@ -65,7 +65,7 @@ A whole second was a guess, and it [hid true crests](../bugs/bug-true-rows-passe
 | The gauge marks it, or moves a new row by a millisecond | On a pipe or a broker the gauge cannot tell either, and says so in its own notice. It does nothing for what is logged already |
 | **It is an import** | That word is signed, and says that the row is an old record |
 
-So only an import hides a value from a crest, and not if the number before it has the same date, since an imported file can have a coarse clock too. The cost is that a logger's own correction of a spike leaves the crest too high, as in `48088cfe`. That error is on the safe side, `history` names the later value, and an import mends it.
+So only an import hides a value from a crest, and not if it [follows an import of the same date](../bugs/bug-bursts-were-told-by-numbers-alone.md), since an imported file can have a coarse clock too. The cost is that a logger's own correction of a spike leaves the crest too high, as in `48088cfe`. That error is on the safe side, `history` names the later value, and an import mends it.
 A mean or a sum must choose, since to count both would double corrected rain. It keeps the last. The rules take successive rows of one date for tips unless the gauge states a period, so there the sum is given as a least one, which is true either way.
 
 ## The sum that is known
@@ -80,4 +80,4 @@ An empty cell [threw away whole sums](../bugs/bug-whole-sums-were-left-empty.md)
 | A second column for every gauge | It changes every table of sums |
 | **A second column for the gauges that need one, filled only where the first is empty** | Sound tables keep their shape. A program that reads a gauge's column gets no short sum, and one that adds all columns counts nothing twice |
 
-A node sends the header with its first window, so that window looks at all of a table's rows for gaps and rejections. Tips are found only in their own window, so in a node's table of over a million cells a later one can be just empty.
+A node sends the header with its first window, so that window looks at all of a table's rows for gaps and rejections. It [looks for tips too](../bugs/bug-late-tips-had-no-column.md).

@@ -48,3 +48,4 @@ These are reviews, checks and figures. Each is true of the commits that it names
 | [reading-of-the-cures-for-trouble](reading-of-the-cures-for-trouble.md) | Do the cheaper signatures, hashes and shards change any result, and are the tests that the cures changed as strict? |
 | [weakened-tests-restored](weakened-tests-restored.md) | Which weakened tests are as strict as they were, and what do the audit's new plans catch? |
 | [reading-of-the-third-fixes](reading-of-the-third-fixes.md) | Are the tests that changed after `7c0900c6` as strict, or is the new behaviour right? |
+| [reading-of-the-changed-series](reading-of-the-changed-series.md) | Do the last fixes of series, pipes and Modbus hold for honest users, and are their changed tests as strict? |

@@ -24,6 +24,22 @@ def test_the_callers_precision_rounds_no_value():
         assert (measured.value, str(measured.quantity)) == (-123_456, "-123.456")
 
 
+def test_an_import_corrects_a_crest_unless_it_is_part_of_a_burst_of_imports() -> None:
+    def crest(*rows: tuple[int, int, str, bool]) -> str:
+        readings = [
+            Logged(Reading(0, number, 1000 * second, (Measurement.of(kind, value),), is_import), 0, None)
+            for number, (second, kind, value, is_import) in enumerate(rows, 1)
+        ]
+        found = History("gauge", readings, []).crest()
+        assert found
+        return str(found[0].quantity)
+
+    high, low = (60, Kind.LEVEL, "9", True), (60, Kind.LEVEL, "1", True)
+    assert crest((60, Kind.LEVEL, "9", False), low) == "1"
+    assert crest(high, low) == crest(high, (60, Kind.RAIN, "2", True), low) == "9"
+    assert crest(high, (61, Kind.RAIN, "2", True), low) == "1"
+
+
 def test_a_failure_code_is_no_crest():
     def crest(kind, value):
         reading = Reading(0, 1, 0, (Measurement.of(kind, value),))

@@ -123,6 +123,8 @@ struct Trail {
     is_open: bool,
     /// Whether any of the span's readings has had it.
     has_begun: bool,
+    /// The last rain's date and amount, and whether it was imported.
+    rain: Option<(u64, f64, bool)>,
 }
 
 /// A further pass, which counts one share of the doubtful cells' values.
@@ -276,6 +278,23 @@ impl Gaps {
         self.trails[column] = Trail { last: Some(to), ..trail };
     }
 
+    /// Takes a reading that is about to be followed, and tells whether it has further rain for the last one's date.
+    fn is_tip(&mut self, column: usize, reading: &Reading) -> bool {
+        let Some(rain) = reading.values().iter().find(|it| it.kind == Kind::RAIN && it.is_possible()) else {
+            return false;
+        };
+        let trail = &mut self.trails[column];
+        let is_next = trail.last_with_kind.is_some() && trail.last == reading.number.checked_sub(1);
+        let before = trail.rain.replace((reading.time_ms, rain.to_f64(), reading.is_import()));
+        before.is_some_and(|(time_ms, amount, was_import)| {
+            is_next
+                && time_ms == reading.time_ms
+                && Occasion::can_be_corrected(time_ms)
+                && amount != rain.to_f64()
+                && (was_import || !reading.is_import())
+        })
+    }
+
     /// Takes a reading's number. For each gap that it borders on, it tells whether it follows that.
     fn beside(&mut self, column: usize, number: u64) -> impl Iterator<Item = bool> {
         let (highest, lowest) = &mut self.numbers[column];
@@ -354,9 +373,13 @@ impl Grid {
     pub fn take(&mut self, entry: &Entry, mut note: impl FnMut(u64)) {
         let Some(column) = self.series.column(entry.sensor()) else { return };
         let is_sum = self.series.asked.stat == Stat::Sum;
+        // The first rows settle the header, which a further pass can change only through a gap that came late.
+        let surveys = is_sum
+            && self.rows.start == 0
+            && (self.recount.is_none() || self.gaps.is_late && !self.has_short[column]);
         let mut is_needed = |grid: &Self, time_ms| {
             let row = grid.series.row(time_ms).inspect(|row| note(*row));
-            row.is_some_and(|row| grid.rows.contains(&row) || is_sum && grid.rows.start == 0)
+            row.is_some_and(|row| grid.rows.contains(&row) || surveys)
         };
         // To decode a reading costs as much as all else.
         if !entry.is_pack() && !entry.is_gap() && !entry.time_ms().is_some_and(|ms| is_needed(self, ms)) {
@@ -375,6 +398,11 @@ impl Grid {
                 Payload::Reading(reading) if is_needed(self, reading.time_ms) => {
                     let cell = series.row(reading.time_ms).and_then(|row| self.cell(column, row));
                     if is_sum && is_first {
+                        // Tips are counted in their own window, which may be too late for the header.
+                        let may_tip = cell.is_none() && series.asked.kind == Kind::RAIN && !has_period;
+                        if may_tip && self.gaps.is_tip(column, &reading) {
+                            self.mark_short(column, None);
+                        }
                         self.gaps.follow(
                             column,
                             [reading.number; 2],
@@ -408,16 +436,15 @@ impl Grid {
 
     fn take_values(&mut self, asked: &Asked, reading: &Reading, column: usize, cell: usize) {
         let is_in_order = Some(reading.time_ms) > self.latest[column];
-        for (occasion, value) in
-            Occasion::all(reading, &asked.corrections).filter(|(it, _)| it.kind == asked.kind)
-        {
-            if let Some(Recount { share, shares, seen }) = &mut self.recount {
-                let own = || BuildHasherDefault::<DefaultHasher>::new().hash_one(occasion) % *shares;
-                if self.is_doubtful[cell] && own() == *share {
-                    seen.insert(occasion, reading, value, ());
-                }
-                continue;
+        let values = Occasion::all(reading, &asked.corrections).filter(|(it, _)| it.kind == asked.kind);
+        if let Some(Recount { share, shares, seen }) = &mut self.recount {
+            let share_of = |it: &Occasion| BuildHasherDefault::<DefaultHasher>::new().hash_one(it) % *shares;
+            if self.is_doubtful[cell] {
+                seen.take(reading, values.filter(|(it, _)| share_of(it) == *share), ());
             }
+            return;
+        }
+        for (_, value) in values {
             match is_in_order {
                 true => self.latest[column] = Some(reading.time_ms),
                 false => self.is_doubtful[cell] = true,

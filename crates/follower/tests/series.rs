@@ -133,6 +133,40 @@ fn tips_of_one_date_make_no_whole_sum() {
 }
 
 #[test]
+fn tips_in_a_later_window_have_their_column_with_or_without_levels_between_them() {
+    let rows = [(75, "rain=1"), (150, "rain=0.6"), (150, "rain=0.2")];
+    assert_eq!(hourly(Kind::RAIN, Stat::Sum, &rows), ["1.0,", ",0.2"]);
+    let rows = [(75, "rain=1"), (150, "rain=0.6"), (150, "level=1"), (150, "rain=0.2")];
+    assert_eq!(hourly(Kind::RAIN, Stat::Sum, &rows), ["1.0,", ",0.2"]);
+}
+
+#[test]
+fn an_import_corrects_a_gauges_newest_reading() {
+    assert_eq!(hourly(Kind::LEVEL, Stat::Most, &[(75, "level=9"), (75, "!level=1.1")])[0], "1.1");
+    assert_eq!(hourly(Kind::RAIN, Stat::Sum, &[(75, "rain=9"), (75, "!rain=1")])[0], "1.0");
+}
+
+#[test]
+fn imported_rows_of_one_date_hide_no_crest_though_other_kinds_come_between() {
+    for (minute, crest) in [(75, "3.5"), (76, "1.0")] {
+        let rows = [(75, "!level=3.5"), (minute, "!rain=0.2"), (75, "!level=1")];
+        assert_eq!(hourly(Kind::LEVEL, Stat::Most, &rows)[0], crest);
+    }
+}
+
+/// The rain before was dated just at the span's start, and the next came a little late.
+#[test]
+#[should_panic(expected = "no row is missing")]
+fn known_issue_a_spans_first_sum_is_whole_though_a_level_comes_before_its_late_rain() {
+    let period =
+        |file: &mut tidewatch_proof::RosterFile| file.sensors[0].period_s = std::num::NonZeroU32::new(900);
+    let roster = Valley::with([1; 32], 4, 1, period).expect("a valley").roster;
+    let series = Series::new(asked(Kind::RAIN, Stat::Sum, 60..90, 30), &roster).expect("a series");
+    let rows = [(60, "rain=1"), (70, "level=1"), (76, "rain=1"), (90, "rain=1")];
+    assert_eq!(cells(series, &entries(&rows), 9), ["2.0"], "no row is missing");
+}
+
+#[test]
 fn a_clock_that_is_set_back_hides_no_crest_and_an_import_corrects_one() {
     let mut rows =
         vec![(60, "level=1"), (75, "level=4"), (90, "level=5.5"), (75, "level=2.5"), (90, "level=2")];
@@ -217,7 +251,7 @@ fn check(
         Vec::from_iter(wanted.iter().map(cell)),
         "seed {seed}, {stat:?}"
     );
-    // Tips beyond the first window come too late to get a column.
+    // Tips beyond the first window get a column only if they come in order.
     let windowed = cells(series, log, values_max);
     let (is_alike, has_column) = (kind != Kind::RAIN, windowed[0].contains(','));
     for (found, wanted) in windowed.iter().zip(wanted) {
@@ -235,7 +269,8 @@ fn standing(
     let counted = |at: usize| Some((rows[at].0, rows[at].1.filter(|it| *it < 9)?));
     for (at, (minute, value)) in (0..rows.len()).filter_map(|at| Some((at, counted(at)?))) {
         let (own, has_burst) = dates.entry(minute).or_default();
-        let before = at.checked_sub(1).and_then(counted).filter(|it| it.0 == minute);
+        let before = at.checked_sub(1).filter(|it| is_import(*it) || !is_import(at));
+        let before = before.and_then(counted).filter(|it| it.0 == minute);
         if is_import(at) && before.is_none() {
             *has_burst = false;
             own.clear();
@@ -257,7 +292,7 @@ fn series_and_crests_agree_with_the_values_that_stand_and_with_every_gap() {
             let value = [None, Some(9_999)].get(rng.random_range(0..20)).copied();
             (5 * rng.random_range(0..40_u64), value.unwrap_or(Some(rng.random_range(0..9))))
         }));
-        let is_import = |at: usize| (at as u64 + seed).is_multiple_of(3);
+        let is_import = |at: usize| (at as u64 + seed) % 6 < 2;
         let text = |at, value| format!("{}{kind}={value}", if is_import(at) { "!" } else { "" });
         let texts = Vec::from_iter(
             rows.iter().enumerate().map(|(at, it)| it.1.map_or("gap".into(), |it| text(at, it))),

@@ -61,22 +61,27 @@ class History:
         """The highest value of a kind that is no failure code, and the first reading that had it.
 
         By the gauge's clock, an import replaces the earlier values for its date, if that is a whole second
-        and the reading just before it is not one of them.
+        and it does not come straight after another import for that kind and date.
         """
         standing: dict[tuple[int, int], list[tuple[Measurement, Reading]]] = {}
-        numbers: dict[tuple[int, int], int] = {}
-        for reading in sorted((it.reading for it in self.readings), key=lambda it: it.number):
-            signed = [it for it in self.raw.get(reading.number, reading).measurements if it.kind == kind]
+        shown = {it.reading.number: it.reading for it in self.readings}
+        last: tuple[int, int] | None = None
+        imported: list[int] = []
+        for number, raw in sorted((shown | self.raw).items()):
+            signed = [it for it in raw.measurements if it.kind == kind]
+            burst, last = imported if last == (raw.time_ms, number - 1) else [], (raw.time_ms, number)
+            imported = [] if signed else burst
+            if (reading := shown.get(number)) is None:
+                continue
             for place, value in enumerate(it for it in reading.measurements if it.kind == kind):
                 if not (is_possible(signed[place]) or is_possible(value)):
                     continue
-                slot = reading.time_ms, place
-                own = standing.setdefault(slot, [])
-                is_in_burst, numbers[slot] = numbers.get(slot) == reading.number - 1, reading.number
+                own = standing.setdefault((reading.time_ms, place), [])
+                imported += [place] if reading.is_import else []
                 can_be_corrected = self.clock == "gauge" and reading.time_ms % 1000 == 0
                 if not own or own[-1][0].quantity != value.quantity:
                     own.append((value, reading))
-                if reading.is_import and can_be_corrected and not is_in_burst:
+                if reading.is_import and can_be_corrected and place not in burst:
                     del own[:-1]
         values = (it for own in standing.values() for it in own)
         return max(values, key=lambda it: (it[0].quantity, -it[1].time_ms), default=None)

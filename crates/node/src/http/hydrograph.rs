@@ -101,9 +101,7 @@ fn read(
         let readings =
             run.entries.iter().flat_map(|it| it.entry.readings().map(|reading| (it.index, reading)));
         for (index, reading) in readings.filter(|(_, it)| dates.contains(&it.time_ms)) {
-            for (occasion, value) in Occasion::all(&reading, corrections.unwrap_or(&raw)) {
-                figures.insert(occasion, &reading, value, index);
-            }
+            figures.take(&reading, Occasion::all(&reading, corrections.unwrap_or(&raw)), index);
         }
         next = run.next;
     }

@@ -28,9 +28,30 @@ pub struct Occasion {
     bits: u64,
 }
 
-/// The values among readings which come in any order, each with a note of the caller's.
+/// The values among readings, each with a note of the caller's. A burst that has other kinds in between shows only if they
+/// come in their numbers' order, as in the log.
 #[derive(Debug, Clone, Default)]
-pub struct Figures<T = ()>(BTreeMap<(Occasion, u64), (Measurement, bool, T)>);
+pub struct Figures<T = ()> {
+    values: BTreeMap<(Occasion, u64), Taken<T>>,
+    bursts: BTreeMap<SensorId, Burst>,
+}
+
+#[derive(Debug, Clone)]
+struct Taken<T> {
+    value: Measurement,
+    is_import: bool,
+    /// The number of the reading before it, not counting those of its date that have only other kinds.
+    follows: Option<u64>,
+    note: T,
+}
+
+/// A gauge's latest readings, as far back as they share a date and their numbers follow each other.
+#[derive(Debug, Clone, Default)]
+struct Burst {
+    time_ms: u64,
+    last: Option<u64>,
+    last_by_kind: BTreeMap<Kind, u64>,
+}
 
 /// A value that stands.
 #[derive(Debug, Clone)]
@@ -45,7 +66,7 @@ pub struct Figure<T> {
     pub note: T,
     /// Whether it voids its occasion's values of lower numbers.
     pub replaces: bool,
-    /// Whether the reading just before had another value for its occasion, as a bucket's further tip would.
+    /// Whether its kind's reading just before had another value for its occasion, as a bucket's further tip would.
     pub is_in_burst: bool,
     /// Whether it is the one that a mean or a sum takes.
     pub is_last: bool,
@@ -76,19 +97,35 @@ impl Occasion {
 }
 
 impl<T> Figures<T> {
-    /// Takes a value of this reading.
-    pub fn insert(&mut self, occasion: Occasion, reading: &Reading, value: Measurement, note: T) {
-        self.0.entry((occasion, reading.number)).or_insert((value, reading.is_import(), note));
+    /// Takes a reading, and those of its values that are wanted. One with none may still be part of a burst.
+    pub fn take(&mut self, reading: &Reading, values: impl Iterator<Item = (Occasion, Measurement)>, note: T)
+    where
+        T: Copy,
+    {
+        let (burst, before) = (self.bursts.entry(reading.sensor).or_default(), reading.number.checked_sub(1));
+        if (burst.time_ms, burst.last) != (reading.time_ms, before) {
+            burst.last_by_kind.clear();
+        }
+        for (occasion, value) in values {
+            let follows = burst.last_by_kind.get(&occasion.kind).copied().or(before);
+            let taken = Taken { value, is_import: reading.is_import(), follows, note };
+            self.values.entry((occasion, reading.number)).or_insert(taken);
+        }
+        (burst.time_ms, burst.last) = (reading.time_ms, Some(reading.number));
+        burst.last_by_kind.extend(reading.values().iter().map(|it| (it.kind, reading.number)));
     }
 
     /// By gauge, kind and date, and each occasion's by their numbers.
     pub fn standing(self) -> impl Iterator<Item = Figure<T>> {
-        let mut all = self.0.into_iter().peekable();
+        let mut all = self.values.into_iter().peekable();
         let occasions = std::iter::from_fn(move || {
             let (occasion, mut own, mut before) = (all.peek()?.0.0, Vec::<Figure<T>>::new(), None);
-            while let Some(((_, number), (value, is_import, note))) = all.next_if(|it| it.0.0 == occasion) {
-                // An import's own rows can share a date too.
-                let is_in_burst = before.replace(number).is_some_and(|it| it + 1 == number);
+            while let Some(((_, number), taken)) = all.next_if(|it| it.0.0 == occasion) {
+                let Taken { value, is_import, follows, note } = taken;
+                // An import's own rows can share a date too, but it is no part of a burst of live ones.
+                let is_in_burst = before
+                    .replace((number, is_import))
+                    .is_some_and(|(it, was_import)| Some(it) == follows && (was_import || !is_import));
                 let replaces = is_import && !is_in_burst && Occasion::can_be_corrected(occasion.time_ms);
                 let same = own.pop_if(|it| it.value.to_f64() == value.to_f64());
                 own.retain(|_| !replaces);

@@ -118,12 +118,11 @@ impl TimeSpan {
             entries.into_iter().flat_map(|it| self.payloads(it).map(|row| (it.index, row)))
         {
             let Payload::Reading(reading) = payload else { continue };
-            for (occasion, value) in Occasion::all(&reading, corrections) {
-                match self.clock {
-                    SpanClock::Gauge => figures.insert(occasion, &reading, value, index),
-                    // The gauge's clock is not believed, so its dates do not make one reading another's correction.
-                    SpanClock::Log => weigh(occasion, value, (reading.number, index)),
-                }
+            let values = Occasion::all(&reading, corrections);
+            match self.clock {
+                SpanClock::Gauge => figures.take(&reading, values, index),
+                // The gauge's clock is not believed, so its dates do not make one reading another's correction.
+                SpanClock::Log => values.for_each(|(it, value)| weigh(it, value, (reading.number, index))),
             }
         }
         figures.standing().for_each(|it| weigh(it.occasion, it.value, (it.number, it.note)));
