@@ -43,3 +43,5 @@ These are the medians of five requests in a row, for 800,000 packed readings of 
 | The rain of each second | 3.9 s | 0.57 s | 0.57 s |
 
 The first column is a test build and the others are release builds, so the first row shows what that alone costs. A node slows searches down once they have used their burst, which probably magnifies the last row.
+
+After the mends, and under less load, the medians were 0.58, 0.29 and 1.7 s. The last table's five requests took from 0.63 to 3.3 s.
