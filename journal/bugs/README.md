@@ -552,7 +552,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A bad line that had come before hid a second flood](bug-known-bad-line-hides-a-second-flood.md)
 - [A value that was set back replaced its own correction](bug-old-value-replaces-its-correction.md)
 - [An import under other fields was held to no station](bug-import-under-other-fields.md)
-- [Up to two hours of local times were skipped each autumn](bug-repeated-hour-is-skipped.md)
+- [Up to two hours of local times were skipped each autumn, and their pace cannot date them](bug-repeated-hour-is-skipped.md)
 - [Compressed files, and files that a link had passed, were lost with no gap](bug-unread-files-leave-no-gap.md)
 - [Two equal tips of one time counted once, with no gap](bug-equal-tips-count-once.md)
 - [A full spool could not forget, and stopped with nothing waiting](bug-full-spool-cannot-forget.md)

@@ -1,6 +1,6 @@
 # Up to two hours of local times were skipped each autumn
 
-**Found by** earlier tests, and listed as a known issue.
+**Found by** earlier tests, and listed as a known issue. It is open: the fix below was taken out again.
 
 ## How it showed
 
@@ -10,16 +10,27 @@ Rows of the hour that comes twice went to `skipped`, unless the gauge read them 
 
 Their text fits two moments. An earlier release placed them by the row before, and [overlapping messages fooled that](bug-overlapping-messages-in-the-repeated-hour.md).
 
-## The fix
+## The fix that we tried
 
 A row gets the moment that continues the last step, to within a minute. That is tried for the rows of its own input, which serves overlapping downloads, and then for all rows, which serves messages of one row. Rows that have turned round or repeated a time within two days show nothing, which is what the earlier try lacked.
 
 The gateway's clock cannot settle the second hour: a row that is an hour late looks just the same.
 
+We knew that a silence of just one hour would misdate the rows behind it, and took that for rare.
+
+## Why it is undone
+
+An independent test ran real gauges beside 48088cfe and 7c0900c6, neither of which misdated a row.
+
+| The logger | What the fix signed |
+|---|---|
+| Hourly, lacks the first of the two equal hours | The second, an hour early, with no gap |
+| Hourly, lacks the row two hours before the first | The first, an hour late. A later full download then gave that date two amounts of rain |
+| Hourly, sends the first twice | Its rain in both hours |
+| Every 15 minutes, through a table that keeps one row for each local time | Four levels an hour early, with no gap |
+
+So one lost message of an hourly logger was enough. [The same idea had failed before](../decisions/silence-is-no-answer.md), and a false date is worse than a gap.
+
 ## Tests
 
-`the_hour_that_comes_twice_is_signed_in_any_order_and_at_any_steady_pace`, and `no_overlap_of_uploads_and_no_missing_row_gives_a_row_of_that_hour_the_other_date` for each width and advance of uploads up to nine rows.
-
-## What it costs, and what is left
-
-The decoder's state grows by up to 28 bytes under a zone with summer time. A silence of just one hour that ends in the repeated hour misdates up to an hour of rows, and so does a first overlap that steps back just as the clocks do. Rows at an uneven pace, and downloads that begin in that hour, are skipped as before.
+`no_row_that_is_missing_or_comes_twice_gives_another_the_wrong_one_of_two_equal_hours` guards against a third try. `known_issue_local_times_in_autumns_repeated_hour_are_signed` shows what is open.

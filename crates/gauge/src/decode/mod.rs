@@ -172,7 +172,6 @@ impl Decoder {
             (self.state.added.toa5_station, self.state.added.toa5_serial) = Default::default();
             self.state.added.preamble.begin_input();
             self.state.added.preamble.begin_table();
-            self.state.added.paces.begin_input();
             self.state.lines_skipped = 0;
         }
         if !self.declaration.conditions.is_empty() {

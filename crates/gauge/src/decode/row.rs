@@ -143,7 +143,7 @@ impl Pass<'_> {
         })
     }
 
-    fn time_ms(&mut self, cells: &[Cell<'_>]) -> Result<Option<u64>, String> {
+    fn time_ms(&self, cells: &[Cell<'_>]) -> Result<Option<u64>, String> {
         let texts = |role| cells.iter().filter(move |cell| cell.role == role).map(|cell| &*cell.text);
         let declared = self.declaration.fields.iter().filter(|field| field.role == Role::Time).count();
         if declared == 0 && texts(Role::Time).next().is_none() {
@@ -155,7 +155,7 @@ impl Pass<'_> {
         let header =
             cells.iter().filter(|cell| cell.role == Role::Time).find_map(|cell| offset_in(cell.unit?));
         let written = (&*parts[first..].join(" "), texts(Role::Zone).next(), header);
-        let time_ms = self.declaration.time.read(written, self.record.now_ms, &mut self.state.added.paces)?;
+        let time_ms = self.declaration.time.read(written, self.record.now_ms)?;
         self.check_date(time_ms, written.0).map(Some)
     }
 

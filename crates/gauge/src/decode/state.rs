@@ -18,7 +18,6 @@ use super::sdi12::{Commands, Exchange};
 use super::section::Section;
 use super::sent_again::Seen;
 use super::table::{Table, Titles};
-use super::time::Paces;
 use super::totals::History;
 use super::{Record, digest};
 use crate::encode;
@@ -115,7 +114,6 @@ pub(super) struct Added {
     pub(super) counted_by: Vec<(u32, u32)>,
     /// The day since 1970 of the last dated row.
     last_day: u16,
-    pub(super) paces: Paces,
     /// The times of two totals of rain that followed each other, and were too far apart for one clock.
     pub(super) clock_leap_ms: (u64, u64),
     #[borsh(skip)]
@@ -183,7 +181,6 @@ impl State {
         self.added.titles.begin_input();
         self.added.preamble.begin_input();
         self.added.constants.begin_input();
-        self.added.paces.begin_input();
         self.added.broken = None;
         self.added.old_total = None;
         self.added.head_units.clear();

@@ -96,9 +96,8 @@ fn the_fullest_state_is_within_its_limit() {
     // the header that name a station, its frames, and an old total.
     let added = 16 * 4 + 13 + 18 + (4 + 4 * 20) + (4 + 8 * 12 + 4) + 4 + 5 + 32 + (8 + 32 * 8) + (4 + 6 * 11);
     let added = added + (4 + 4 * 6) + (4 + 64) + 4 + 25 + (4 + 8 * 20) + 3;
-    // Last come its preamble, its constant fields, its columns' labels, its paces and its clock's leap.
-    let added =
-        added + (2 * (4 + 48 * 2) + 2 * (1 + 4 + 60) + 16) + (4 + 32 * 5 + 10) + (4 + 48 * 2) + 2 * 14 + 16;
+    // Last come its preamble, its constant fields, its columns' labels and its clock's leap.
+    let added = added + (2 * (4 + 48 * 2) + 2 * (1 + 4 + 60) + 16) + (4 + 32 * 5 + 10) + (4 + 48 * 2) + 16;
     assert!(decoder.state().len() + 4 * 17 + 16 * 5 + added <= STATE_BYTES_MAX, "{}", decoder.state().len());
 }
 

@@ -25,9 +25,9 @@ fn known_issue_a_level_that_rises_through_999_mm_is_signed() {
 
 #[test]
 #[should_panic(expected = "the repeated hour is skipped")]
-fn known_issue_local_times_in_autumns_repeated_hour_are_signed_at_an_uneven_pace() {
+fn known_issue_local_times_in_autumns_repeated_hour_are_signed() {
     let declaration = "time = { from = 1, format = '%F %H:%M', zone = 'Europe/London' }\nlevel.from = 2";
-    let times = ["00:30", "00:37", "01:30", "01:05", "02:00"];
+    let times = ["00:30", "01:00", "01:30", "01:00", "01:30", "02:00"];
     let outcome = read(declaration, times.map(|time| format!("2026-10-25 {time},1.5\n")).concat());
     assert!(!outcome.rows.is_empty(), "{outcome:?}");
     assert_eq!(outcome.rows.len(), times.len(), "the repeated hour is skipped");
@@ -53,12 +53,4 @@ fn known_issue_a_new_spool_on_a_gateway_whose_clock_is_over_a_year_behind_signs_
     let row = format!("time={},level=4.2\n", NOW_MS / 1_000 + 400 * 86_400);
     let decoded = Decoder::new(declared(""), &[]).decode(Record::line(row.as_bytes(), NOW_MS));
     assert_eq!(decoded.rows.len(), 1, "a true row is skipped");
-}
-
-#[test]
-#[should_panic(expected = "it is dated an hour early")]
-fn known_issue_a_silence_of_just_the_first_of_two_equal_hours_misdates_no_row() {
-    let rows = ["00:15", "00:30", "00:45", "01:00"].map(|time| format!("time=2026-10-25 {time},level=1\n"));
-    let outcome = read("time.zone = 'Europe/London'", rows.concat());
-    assert!(!outcome.rows.iter().any(|row| row.contains("T00:00")), "it is dated an hour early");
 }

@@ -1,5 +1,3 @@
-use std::collections::BTreeSet;
-
 use super::*;
 
 /// The times that rows with these cells get, and then the reasons.
@@ -57,67 +55,22 @@ fn a_time_that_cannot_be_right_is_not_signed() {
     assert_eq!(times("range = [1975-01-01, '1975-12-31']", &["1975-12-31T23:00Z"]), ["1975-12-31T23:00:00Z"]);
 }
 
-/// Gives a decoder uploads of the rows of these minutes, in London's time. Minutes 360 to 479 are in the hour that comes
-/// twice. It checks each date, and gives the minutes that are signed.
-fn autumn_minutes(uploads: &[Vec<i64>], are_apart: bool) -> BTreeSet<i64> {
+#[test]
+fn only_the_hour_that_comes_twice_is_set_aside_in_any_order_and_at_any_pace() {
     let zone = jiff::tz::TimeZone::get("Europe/London").unwrap();
     let start: jiff::Timestamp = "2026-10-24T18:00:00Z".parse().unwrap();
-    let (declaration, mut state, mut signed) =
-        (declared("time.zone = 'Europe/London'"), Vec::new(), BTreeSet::new());
-    for upload in uploads {
-        let mut decoder = Decoder::new(declaration.clone(), &state);
-        if are_apart {
-            decoder.begin();
-        }
-        for &minute in upload {
-            let moment = start + jiff::SignedDuration::from_mins(minute);
-            let line = format!("time={},level=1\n", zone.to_datetime(moment));
-            let decoded = decoder.decode(Record::line(line.as_bytes(), NOW_MS));
-            if let Some(row) = decoded.rows.first() {
-                assert_eq!(row.sample.time(), moment, "{uploads:?}");
-                signed.insert(minute);
-            } else {
-                assert!(
-                    (360..480).contains(&minute)
-                        && decoded.set_aside[0].why.to_string().contains("write its offset")
-                );
-            }
-        }
-        state = decoder.state();
-    }
-    signed
-}
-
-#[test]
-fn the_hour_that_comes_twice_is_signed_in_any_order_and_at_any_steady_pace() {
     for step_min in [1, 7, 15, 30, 45, 60, 120, 180] {
-        let minutes = Vec::from_iter((0..=900).step_by(step_min));
-        let newest_first = vec![Vec::from_iter(minutes.iter().copied().rev())];
-        let apart = [1, 4, 999].map(|rows| Vec::from_iter(minutes.chunks(rows).map(Vec::from)));
-        let growing = (1..=minutes.len()).step_by(1 + 20 / step_min).chain([minutes.len()]);
-        let growing = Vec::from_iter(growing.map(|rows| minutes[..rows].to_vec()));
-        for uploads in apart.into_iter().chain([newest_first, growing]) {
-            assert!(autumn_minutes(&uploads, true).iter().eq(&minutes), "every {step_min} minutes");
-        }
-    }
-}
-
-#[test]
-fn no_overlap_of_uploads_and_no_missing_row_gives_a_row_of_that_hour_the_other_date() {
-    for (step_min, width) in
-        [10, 15, 20, 30, 60].into_iter().flat_map(|step| (1..10).map(move |it| (step, it)))
-    {
-        let minutes = Vec::from_iter((-600..=900).step_by(step_min));
-        for (advance, is_newest_first) in (1..=width).flat_map(|it| [(it, false), (it, true)]) {
-            let mut uploads = Vec::from_iter(minutes.windows(width).step_by(advance).map(Vec::from));
-            uploads.iter_mut().filter(|_| is_newest_first).for_each(|it| it.reverse());
-            for are_apart in [false, true] {
-                autumn_minutes(&uploads, are_apart);
-            }
-        }
-        // A silence of exactly one hour looks like none.
-        for silent in (0..minutes.len() - width).filter(|_| width * step_min != 60) {
-            autumn_minutes(&[[&minutes[..silent], &minutes[silent + width..]].concat()], true);
+        let mut minutes = Vec::from_iter((0..=780).step_by(step_min));
+        for _ in ["oldest first", "newest first"] {
+            let moment = |&min: &i64| start + jiff::SignedDuration::from_mins(min);
+            let local = Vec::from_iter(minutes.iter().map(|min| zone.to_datetime(moment(min)).to_string()));
+            let read = times("zone = 'Europe/London'", &Vec::from_iter(local.iter().map(String::as_str)));
+            let plain = minutes.iter().filter(|min| !(360..480).contains(*min));
+            let plain = Vec::from_iter(plain.map(|min| moment(min).to_string()));
+            let (signed, refused) = read.split_at(plain.len());
+            assert_eq!((signed, read.len()), (&plain[..], minutes.len()), "every {step_min} minutes");
+            assert!(refused.iter().all(|why| why.contains("write its offset")), "{refused:?}");
+            minutes.reverse();
         }
     }
 }
@@ -246,8 +199,7 @@ fn messages_that_overlap_have_no_row_signed_in_the_wrong_one_of_two_equal_hours(
                 None,
                 "{period_s} {count} {new}"
             );
-            let is_whole = truth[..32].iter().all(|row| outcome.rows.contains(row));
-            assert!(is_whole || outcome.rain.contains(&"gap".into()), "{period_s} {count} {new}");
+            assert!(outcome.rain.contains(&"gap".into()), "{period_s} {count} {new}");
         }
     }
 }
@@ -258,4 +210,21 @@ fn downloads_that_are_appended_have_no_row_signed_in_the_wrong_hour() {
     let rows = "00:30 01:00 01:30 01:00 01:30".split(' ').map(|time| format!("2026-10-25 {time},1\n"));
     let outcome = read("columns = 'time,rain'\ntime.zone = 'Europe/London'", String::from_iter(rows));
     assert!(!outcome.rows.iter().any(|row| row.contains("T01:")), "a repeat is signed an hour late");
+}
+
+#[test]
+fn no_row_that_is_missing_or_comes_twice_gives_another_the_wrong_one_of_two_equal_hours() {
+    let zone = jiff::tz::TimeZone::get("Europe/London").unwrap();
+    let start: jiff::Timestamp = "2026-10-24T18:00:00Z".parse().unwrap();
+    for (odd, count) in (0..10).flat_map(|odd| [(odd, 0), (odd, 2)]) {
+        let mut decoder = Decoder::new(declared("time.zone = 'Europe/London'"), &[]);
+        for hour in (0..10).flat_map(|hour| vec![hour; if hour == odd { count } else { 1 }]) {
+            let moment = start + jiff::SignedDuration::from_hours(hour);
+            let line = format!("time={},level=1\n", zone.to_datetime(moment));
+            match &decoder.decode(Record::line(line.as_bytes(), NOW_MS)).rows[..] {
+                [row] => assert_eq!(row.sample.time(), moment, "hour {odd} comes {count} times"),
+                _ => assert!((6..8).contains(&hour), "hour {hour} is skipped"),
+            }
+        }
+    }
 }

@@ -1,6 +1,5 @@
 //! A row's time: its format, its zone, the hour that comes twice, and its range.
 
-mod pace;
 mod pattern;
 
 use std::collections::BTreeMap;
@@ -12,7 +11,6 @@ use jiff::{SignedDuration, Timestamp};
 use serde::Deserialize;
 use tidewatch_proof::redact::quoted;
 
-pub(super) use self::pace::Paces;
 use self::pattern::{by_patterns, reads_its_own_times};
 use super::field::{Selector, Selectors};
 use super::texts::Texts;
@@ -169,7 +167,6 @@ impl TimeRule {
         &self,
         (text, zone, header): (&str, Option<&str>, Option<Offset>),
         now_ms: u64,
-        paces: &mut Paces,
     ) -> Result<i64, String> {
         let (local, own_zone) = self.parse(text).ok_or_else(|| match &self.format {
             TimeFormat::Patterns(all) if by_patterns(all, text).len() > 1 => {
@@ -204,21 +201,15 @@ impl TimeRule {
             }
             AmbiguousOffset::Fold { before, after } => {
                 let [first, second] = [before, after].map(|offset| instant_ms(local, offset));
-                // While the second is still to come, it is certain that this is the first.
+                // Only while the second is still to come is it certain that this is the first.
                 let fold_ms = second - first;
-                let is_first = (first - fold_ms..first + fold_ms / 2).contains(&(now_ms as i64));
-                let Some(time_ms) = is_first.then_some(first).or_else(|| paces.choose([first, second]))
-                else {
-                    paces.note(None);
+                if !(first - fold_ms..first + fold_ms / 2).contains(&(now_ms as i64)) {
                     let fix = "have the logger write its offset, or keep one all year";
                     return Err(format!("{} comes twice as the clocks go back: {fix}", quoted(text)));
-                };
-                time_ms
+                }
+                first
             }
         };
-        if zone.to_fixed_offset().is_err() {
-            paces.note(Some(time_ms));
-        }
         if let Some(offset) = header.filter(|offset| instant_ms(local, *offset) != time_ms) {
             return Err(format!("the header has its times in UTC{offset}: declare that as `time.zone`"));
         }
