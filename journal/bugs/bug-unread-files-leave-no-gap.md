@@ -23,3 +23,9 @@ It lists the others too, and signs a gap and names the file when a new one appea
 The rows are not logged until they are imported. A spool of an earlier release has not listed such files, and may sign one gap for them. An unread file with the very length of one that was read and has gone passes for it.
 
 [A later fix](bug-links-numbered-files-are-not-read.md) reads a link's numbered files.
+
+## What a test of the fix found
+
+While the followed file was missing, each change in its folder added all compressed files to the stored trail once more. With 300 of them, the spool grew by 880 KB in 20 s. Each is noted once, as `compressed_files_are_noted_once_while_the_followed_file_is_missing` shows.
+
+The time of a file of xz does not match if the gauge was stopped or the file was copied, and its entry is not free for a match while the followed file is missing. Each such rotation leaves a needless gap, which is a known issue.

@@ -19,7 +19,9 @@ impl Follower {
         let Some(done) = &mut next.done else { return };
         let before = self.trail.done.as_deref().unwrap_or_default();
         let found = Vec::from_iter(listing.out_of_reach.iter().map(|file| Done::of(file).unread()));
-        done.extend(&found);
+        // While the path leads nowhere, the trail has kept them.
+        let added = Vec::from_iter(found.iter().filter(|it| !done.contains(it)));
+        done.extend(added);
         let mut gone = Vec::from_iter(before.iter().copied().filter(|it| !done.contains(it)));
         gone.extend(match &self.at {
             At::File(open) => open.file.metadata().ok().map(|it| Done::plain(it.len(), Some(modified(&it)))),

@@ -542,3 +542,31 @@ fn known_issue_a_new_row_does_not_wait_for_a_long_file_whose_last_rows_have_chan
     rig.write("rows", &(table + "1700160000,77,160000\n"));
     assert!(rig.take_a_few_steps(&mut follower).contains("77"), "the new row waits");
 }
+
+#[test]
+fn compressed_files_are_noted_once_while_the_followed_file_is_missing() {
+    let mut rig = Rig::new();
+    rig.write("rows.1.xz", "an old file");
+    rig.write("rows", &dated([1]));
+    rig.read(true);
+    fs::remove_file(rig.path("rows")).unwrap();
+    let cursors = [(); 3].map(|()| {
+        rig.catch_up(&mut rig.follower("rows"));
+        rig.spool.saved().cursors
+    });
+    assert_eq!(cursors[1], cursors[2]);
+}
+
+#[test]
+#[should_panic(expected = "no row is missing")]
+fn known_issue_a_file_that_was_read_leaves_no_gap_when_xz_compresses_it_at_once() {
+    let mut rig = Rig::new();
+    rig.write("rows", &dated([1]));
+    rig.read(true);
+    rig.write("rows.1.xz", "that row, compressed");
+    rig.write("rows", &dated([2]));
+    rig.read(true);
+    let heights = rig.heights();
+    assert_eq!(heights.replace("gap ", ""), "1 2");
+    assert_eq!(heights, "1 2", "no row is missing");
+}
