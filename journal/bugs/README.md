@@ -549,6 +549,7 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [Firmware could fill a small spool while a reading waited for the archives](bug-firmware-fills-a-small-spool-while-it-waits.md)
 - [An old copy of a spool imported a present flood with no gap](bug-old-copy-imports-a-present-flood.md)
 - [A new spool signed its file again under a fast clock, a line for each kind or an earlier offset](bug-lost-spool-misses-its-rows-in-the-log.md)
+- [A new spool mistook the order of a file with two kinds, and added a counter's missed steps](bug-lost-spool-mistakes-a-files-order.md)
 - [A bad line that had come before hid a second flood](bug-known-bad-line-hides-a-second-flood.md)
 - [A value that was set back replaced its own correction](bug-old-value-replaces-its-correction.md)
 - [An import under other fields was held to no station](bug-import-under-other-fields.md)

@@ -25,7 +25,7 @@ pub(crate) struct Last {
     index: Option<u64>,
 }
 
-/// The date of the last reading that is no import, or of the first of those whose dates have been falling up to it.
+/// The date of the last reading that is no import, or of the first of those whose dates have not risen since.
 #[derive(Default)]
 struct Newest {
     date_ms: Option<u64>,
@@ -35,7 +35,7 @@ struct Newest {
 impl Digest for Newest {
     fn take(&mut self, entry: &Entry) {
         for reading in entry.readings().filter(|it| !it.is_import()) {
-            if std::mem::replace(&mut self.last_ms, reading.time_ms) <= reading.time_ms {
+            if std::mem::replace(&mut self.last_ms, reading.time_ms) < reading.time_ms {
                 self.date_ms = Some(reading.time_ms);
             }
         }

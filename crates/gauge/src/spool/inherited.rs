@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::{Range, RangeInclusive};
 
-use tidewatch_proof::{Measurement, Reading};
+use tidewatch_proof::{Kind, Measurement, Reading};
 
 use super::dated::key;
 use super::rows::{Leaf, Span, Stored};
@@ -23,6 +23,8 @@ use crate::{Notice, digest, encode};
 
 /// The bits of a mark that stand for a value. The others stand for its date and its kind.
 const VALUE_BITS: u64 = (1 << 24) - 1;
+/// So many rows on each side of the log's last reading show which way a file runs.
+const NEAR_ROWS: u64 = 64;
 /// About the most that is kept of the rows that are skipped.
 const KEPT_BYTES_MAX: usize = 1 << 20;
 
@@ -71,6 +73,12 @@ impl Spool {
         let (dates, parts) = (next.hot.may_be_logged.take(), std::mem::take(&mut next.hot.later.parts));
         let rows = || parts.iter().flat_map(|part| self.state.rows_within(&self.mirror, part.rows.clone()));
         let disputed = self.disputed(logged, dates, rows().filter_map(|it| it.1));
+        // A counter's logged step holds the rain of any totals that the lost spool has missed.
+        let is_disputed_rain = |row: Stored| {
+            row.values()
+                .any(|it| it.kind == Kind::RAIN && disputed.contains(&place(row.0.sample.time_ms, &it)))
+        };
+        let has_other_steps = self.rain.is_counter && rows().filter_map(|it| it.1).any(is_disputed_rain);
         let (mut has_news, mut count, mut refused, mut kept) = (false, 0, 0, Rows::default());
         for (at, row) in rows() {
             let Some(row) = row.filter(|it| it.values().next().is_some()) else {
@@ -78,10 +86,11 @@ impl Spool {
                 continue;
             };
             let time_ms = row.0.sample.time_ms;
-            let (others, new): (Vec<_>, Vec<_>) = row
-                .values()
-                .filter(|it| !logged.has(time_ms, it))
-                .partition(|it| disputed.contains(&place(time_ms, it)));
+            let is_counted = has_other_steps && dates.is_some_and(|dates| dates.contains(time_ms));
+            let (others, new): (Vec<_>, Vec<_>) =
+                row.values().filter(|it| !logged.has(time_ms, it)).partition(|it| {
+                    disputed.contains(&place(time_ms, it)) || is_counted && it.kind == Kind::RAIN
+                });
             count += u64::from(others.is_empty() && new.is_empty());
             has_news |= !(row.is_import() || others.is_empty() && new.is_empty())
                 && dates.is_some_and(|dates| dates.contains(time_ms));
@@ -159,7 +168,16 @@ impl Spool {
             first.saturating_sub(2 * twins).max(rows.start)..rows.end.min(first + 3 * twins),
         ));
         if near.windows(2).filter(|it| it[0].1 > it[1].1).count() > 1 {
-            return first..u64::MAX;
+            // Kinds that are dated seconds apart fall again and again too, but rise in between.
+            let before = dates(first.saturating_sub(NEAR_ROWS).max(rows.start)..first).map(|it| it.1);
+            if before.filter(|&it| it <= last_ms).is_sorted_by(|one, next| one >= next)
+                && dates(first..rows.end.min(first + NEAR_ROWS)).all(|it| it.1 <= last_ms)
+            {
+                return first..u64::MAX;
+            }
+            let end = dates(last..rows.end).find(|it| it.1 > last_ms).map_or(rows.end, |it| it.0);
+            state.hot.inherited.all_ms = has_more.then_some(last_ms);
+            return rows.start..end;
         } else if has_more {
             // Further blocks may follow, over the same dates.
             let since_ms = dates(0..rows.end).next().filter(|it| it.1 < last_ms).map_or(0, |it| it.1);

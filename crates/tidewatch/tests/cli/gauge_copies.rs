@@ -170,6 +170,55 @@ fn a_new_spool_logs_no_row_again_of_a_file_that_has_its_newest_first() {
     assert_eq!([give(5), give(7), give(7)], [5, 2, 0]);
 }
 
+/// How many rows are signed of exports of 5, 7 and 7 minutes, each on a new spool. A flow is dated so long before its level.
+fn signed_of_two_kinds(lag_s: i64, is_newest_first: bool) -> [usize; 3] {
+    let site = Site::start();
+    [5, 7, 7].map(|last| {
+        let mut rows = Vec::from_iter((1..=last).map(|nth| {
+            let time = 1_700_000_000 + 60 * nth;
+            format!("time={time},level={nth}\ntime={},flow={nth}\n", time - lag_s)
+        }));
+        if is_newest_first {
+            rows.reverse();
+        }
+        site.shell("rm -rf spool");
+        site.write("rows.csv", &rows.concat());
+        site.run(&format!("{GAUGE} --file rows.csv"), "").lines().count()
+    })
+}
+
+#[test]
+fn a_new_spool_logs_no_row_again_of_kinds_that_are_dated_seconds_apart() {
+    assert_eq!(signed_of_two_kinds(5, false), [10, 4, 0]);
+}
+
+#[test]
+fn a_new_spool_logs_no_row_again_of_two_kinds_with_the_newest_first() {
+    assert_eq!(signed_of_two_kinds(0, true), [10, 4, 0]);
+}
+
+#[test]
+#[should_panic(expected = "rows are logged twice")]
+fn known_issue_a_new_spool_logs_no_row_again_of_a_file_whose_dates_fall_and_rise() {
+    let signed = signed_of_two_kinds(-5, true);
+    assert_eq!(signed[0], 10);
+    assert_eq!(signed[1], 4, "rows are logged twice");
+}
+
+#[test]
+fn a_new_spool_imports_no_step_of_a_counter_that_a_logged_one_holds() {
+    let site = Site::start();
+    let give = |minutes: &[u64]| {
+        let rows = minutes.iter().map(|it| format!("time={},rain={}\n", 1_700_000_000 + 60 * it, 10 * it));
+        site.shell("rm -rf spool");
+        site.write("rows.csv", &String::from_iter(rows));
+        let saved = site.output(&format!("{} --file rows.csv", counter()), "").stdout;
+        String::from_utf8_lossy(&saved).matches("saved number").count()
+    };
+    assert_eq!([give(&[1, 2, 4, 5]), give(&[1, 2, 3, 4, 5, 6])], [3, 1]);
+    assert_eq!(site.read("spool/skipped").lines().count(), 2);
+}
+
 #[test]
 fn a_gauge_whose_key_is_revoked_takes_no_row() {
     let site = pilot();
