@@ -328,3 +328,12 @@ fn a_new_spool_signs_no_row_again_under_a_fast_clock_or_where_each_kind_has_its_
         assert_eq!(spool.counts().old.rows, 0);
     }
 }
+
+#[test]
+#[should_panic(expected = "nothing is missing")]
+fn known_issue_a_sliding_download_that_ends_in_forgotten_rows_leaves_no_further_gap() {
+    let mut spool = forgetful(&MemoryDisk::new(), 0, 5_000);
+    has_gap_for(&mut spool, &[5_000, 4_999, 7, 6]);
+    assert!(!has_gap_for(&mut spool, &[5_001, 5_000, 4_999, 7, 6]));
+    assert!(!has_gap_for(&mut spool, &[5_002, 5_001, 5_000, 4_999, 7]), "nothing is missing");
+}
