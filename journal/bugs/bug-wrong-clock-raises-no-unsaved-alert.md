@@ -18,7 +18,7 @@ To go by numbers alone would need no clock. But a follower that has just started
 
 If an outage cuts into the import of an old flood, that can raise an unsaved alert. It would raise a saved one afterwards in any case.
 
-A clock that goes wrong during the outage, or whose gauge has never saved a reading, still raises none. Nor does one that was set back behind its saved dates. [A later fix](bug-clock-goes-wrong-in-an-outage.md) goes by numbers there.
+A clock that goes wrong during the outage, or whose gauge has never saved a reading, still raises none. Nor does one that was set back behind its saved dates. That is `known_issue_a_clock_that_goes_wrong_in_an_outage_raises_an_unsaved_alert`.
 
 ## The tests
 

@@ -7,11 +7,11 @@ use tidewatch_proof::{LogTime, Payload, Reading, SensorId};
 use crate::gauge::{Gauge, Shown};
 use crate::rule::NEWEST;
 use crate::suspended::Place;
-use crate::time::{date, millis};
+use crate::time::millis;
 use crate::{Answer, Millionths, Record, RuleState, SLACK_MS, Take, Watch};
 
 /// A gauge as it would be with the unsealed readings that are no longer held one by one. So a window can be as long as any outage.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Digest(Option<Gauge>);
 
 impl Watch {
@@ -36,36 +36,6 @@ impl Watch {
         tries.find_map(|(gauge, clock)| {
             self.run_unsealed(&mut gauge.cloned().unwrap_or_default(), readings, clock)
         })
-    }
-
-    /// Whether a reading is dated near enough to `now` for [`high_among`](Self::high_among).
-    pub fn is_recent(&self, reading: &Reading, now: LogTime) -> bool {
-        let leeway_ms = self.rule().terms(reading.sensor, NEWEST).patience_ms() + SLACK_MS;
-        let mut times = self.clocks(reading.sensor, now).filter_map(|(now, _)| millis(now));
-        times.any(|now_ms| now_ms.abs_diff(date(reading.time_ms)) <= leeway_ms.unsigned_abs())
-    }
-
-    /// Adds one gauge's readings to a digest as if the log had saved them `now`, in this order and whatever their dates. So
-    /// their numbers must prove that they are new. Returns the place and the figure of the last that the rule measures, if
-    /// that shows the gauge high.
-    pub fn high_if_saved(
-        &self,
-        digest: &mut Digest,
-        readings: &[&Reading],
-        now: LogTime,
-    ) -> Option<(usize, Millionths)> {
-        let (rule, sensor, mut high) = (self.rule(), readings.first()?.sensor, None);
-        if rule.take == Take::Silence || !rule.watches(sensor) {
-            return None;
-        }
-        let gauge = digest.0.get_or_insert_with(|| self.gauge(sensor).cloned().unwrap_or_default());
-        for (place, &reading) in readings.iter().enumerate() {
-            if !reading.is_import() && rule.measured(reading).is_some() && !gauge.has_taken(rule, reading) {
-                high = self.take_unsealed(gauge, reading, now).map(|figure| (place, figure));
-            }
-        }
-        digest.0.take_if(|_| rule.window_ms == 0);
-        high
     }
 
     /// Adds a gauge's oldest unsealed readings to its digest. One that the log has overtaken is dropped first.
@@ -117,23 +87,15 @@ impl Watch {
                 continue;
             }
             let logged = LogTime::new(now.era(), reading.time_ms / 1_000).unwrap_or(now);
-            if let Some(figure) = self.take_unsealed(gauge, reading, logged)
+            let record = Record { index: u64::MAX - 1, logged, payload: &Payload::Reading(reading.clone()) };
+            if matches!(self.place(record), Place::Outside | Place::AtEnd)
+                && let Some(Shown::High(vote)) = gauge.take(terms, record)
                 && date >= now_ms - leeway_ms
             {
-                high = Some((place, figure));
+                high = Some((place, vote.figure));
             }
         }
         high
-    }
-
-    /// Its figure, if it shows the gauge high.
-    fn take_unsealed(&self, gauge: &mut Gauge, reading: &Reading, logged: LogTime) -> Option<Millionths> {
-        let record = Record { index: u64::MAX - 1, logged, payload: &Payload::Reading(reading.clone()) };
-        if !matches!(self.place(record), Place::Outside | Place::AtEnd) {
-            return None;
-        }
-        let shown = gauge.take(self.rule().terms(reading.sensor, NEWEST), record)?;
-        if let Shown::High(vote) = shown { Some(vote.figure) } else { None }
     }
 
     /// Whether the log has a reading in order of that gauge which is dated no earlier.

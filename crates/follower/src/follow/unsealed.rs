@@ -14,7 +14,6 @@ use tidewatch_rules::{Answer, Digest, Millionths, Rule, RuleState, Watch};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 
-use super::misdated::Misdated;
 use super::outbox::ALLOWANCE;
 use super::outputs::Outputs;
 use super::watches::Watches;
@@ -41,9 +40,6 @@ pub(super) struct Lookout {
     held: BTreeMap<SensorId, BTreeMap<Print, (Reading, Unsealed)>>,
     /// By the gauge, and a rule's name. They hold only under this version of the rules.
     digests: BTreeMap<SensorId, BTreeMap<String, Digest>>,
-    misdated: BTreeMap<SensorId, Misdated>,
-    /// Whether this run has had a fresh view. A number above the `saved` one is then that of a new reading.
-    has_caught_up: bool,
     wordings: Arc<Wordings>,
     /// The gauges whose readings the rules have yet to see.
     unjudged: BTreeSet<SensorId>,
@@ -82,14 +78,11 @@ struct High {
     /// How far its date is ahead of the true time.
     #[serde(default)]
     lead_ms: i64,
-    /// Whether only its number shows that it is new, so that no date can show that the log has reached it.
-    #[serde(default)]
-    is_misdated: bool,
 }
 
 impl High {
     fn made_ms(&self) -> u64 {
-        self.reading.time_ms.wrapping_sub_signed(self.lead_ms)
+        self.reading.time_ms.saturating_sub_signed(self.lead_ms)
     }
 
     /// Whether it concerns the rule as that now is. No edit of its numbers lowers a gauge.
@@ -128,8 +121,6 @@ impl Lookout {
             found,
             held,
             digests,
-            misdated: BTreeMap::new(),
-            has_caught_up: false,
             wordings,
             unjudged,
             saved,
@@ -168,7 +159,6 @@ impl Lookout {
         is_fresh: bool,
     ) {
         self.is_needed.send_replace(!is_fresh || states.values().any(|it| it.answer == Answer::Unknown));
-        self.has_caught_up |= is_fresh;
         let mut highs = self.highs.borrow().clone();
         self.judge(watches, now, &mut highs);
         let roster = self.outputs.reader.roster();
@@ -179,9 +169,9 @@ impl Lookout {
                 continue;
             };
             high.retain(|sensor, it| it.holds_under(watch.rule()) && !watch.is_suspended(*sensor, now));
-            high.retain(|sensor, High { reading, is_misdated, .. }| {
-                let is_reached = self.saved.get(sensor) >= Some(&reading.number)
-                    || !*is_misdated && watch.has_reached(reading);
+            high.retain(|sensor, High { reading, .. }| {
+                let is_reached =
+                    self.saved.get(sensor) >= Some(&reading.number) || watch.has_reached(reading);
                 !(is_reached && (is_fresh || watch.is_low(*sensor)))
                     && roster.sensor(*sensor).is_some_and(|record| record.is_active())
             });
@@ -216,9 +206,6 @@ impl Lookout {
     fn judge(&mut self, watches: &Watches, now: LogTime, highs: &mut Highs) {
         if !Arc::ptr_eq(&std::mem::replace(&mut self.wordings, self.outputs.wordings()), &self.wordings) {
             self.digests.clear();
-            self.misdated.values_mut().for_each(Misdated::forget_rules);
-            // A light follower sees no later numbers of the others.
-            self.saved.retain(|sensor, _| self.wordings.rules().iter().any(|rule| rule.watches(*sensor)));
         }
         let reach_ms = self.wordings.rules().iter().map(Rule::reach_ms).max().unwrap_or(0) as u64 + 60_000;
         let (now_ms, share) = (now.unix_ms().unwrap_or(0), SHARE_MIN.max(HELD_MAX / self.held.len().max(1)));
@@ -228,12 +215,9 @@ impl Lookout {
             let is_near = |date: u64| {
                 leads.iter().any(|ms| date.abs_diff(now_ms.saturating_add_signed(*ms)) <= reach_ms)
             };
-            let digests = self.digests.entry(sensor).or_default();
-            let by_number = saved.filter(|_| self.has_caught_up).map(|saved| {
-                self.misdated.entry(sensor).or_default().judge(watches, (held.values(), digests), *saved, now)
-            });
             held.retain(|_, (it, _)| Some(&it.number) > saved && is_near(it.time_ms));
-            let surplus = held.len().saturating_sub(share);
+            let (digests, surplus) =
+                (self.digests.entry(sensor).or_default(), held.len().saturating_sub(share));
             let (readings, signed): (Vec<_>, Vec<_>) =
                 held.values().map(|(reading, signed)| (reading, signed)).unzip();
             for watch in &watches.all {
@@ -254,18 +238,11 @@ impl Lookout {
                         reading: readings[place].clone(),
                         millionths,
                         measure: Some(watch.rule().measure()),
-                        is_misdated: false,
                     };
                     highs.entry(watch.rule().name.clone()).or_default().insert(sensor, high);
                 }
             }
             (0..surplus).for_each(|_| _ = held.pop_first());
-            for (rule, (reading, signed), Millionths(millionths)) in by_number.into_iter().flatten() {
-                let lead_ms = reading.time_ms.wrapping_sub(now_ms).cast_signed();
-                let measure = Some(rule.measure());
-                let high = High { signed, reading, millionths, measure, lead_ms, is_misdated: true };
-                highs.entry(rule.name.clone()).or_default().insert(sensor, high);
-            }
         }
     }
 

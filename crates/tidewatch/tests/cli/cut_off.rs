@@ -124,26 +124,6 @@ fn old_or_forged_floods_raise_nothing_and_no_preview_is_logged() {
 }
 
 #[test]
-fn a_flood_under_a_clock_that_jumps_in_an_outage_is_known_by_its_number() {
-    for age_s in [86_400, -86_400] {
-        let mut site = Site::start();
-        let follower = site.spawn(FOLLOW);
-        site.submit(0, "level=1");
-        wait_for_answer(&site, FORD, CLEAR, "");
-        cut_off(&mut site);
-        // The first has a number that the log has had.
-        let floods = [preview(&site, 0, 1, age_s + 60, "level=9"), preview(&site, 0, 2, age_s, "level=4")];
-        let is_raised = || {
-            post(&site, "/v1/unsealed", json!({ "unsealed": floods }));
-            follower.has_said("notsaved.0.2-ford-high").then_some(())
-        };
-        eventually(|| format!("the unsaved alert in {:#?}", follower.lines()), is_raised);
-        wait_for_answer(&site, FORD, ALERT, "alert (not saved)");
-        assert!(!follower.has_said("notsaved.0.1-"));
-    }
-}
-
-#[test]
 fn the_rain_of_a_long_download_raises_an_unsaved_alert() {
     let mut site = Site::start();
     let rule = "name = 'r'\ngauges = { gauge-0 = 0 }\nkind = 'rain'\ntake = 'sum'\nwindow = '3h'\nabove = 90";
