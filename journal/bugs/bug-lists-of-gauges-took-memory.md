@@ -11,3 +11,5 @@ Status: fixed. An independent test of 48088cfe found it.
 **The test.** `the_lists_of_all_gauges_take_little_more_memory_than_their_text`.
 
 **The cost.** Different views that are asked for at once no longer share their descriptions. Those who ask for one view still share its text.
+
+**What is left.** With 40,000 gauges the peak is 141 MB in a build for tests, whose own code takes some megabytes more. The node holds 100 MB before the first list, and each gauge's newest readings then add 33 MB for good.

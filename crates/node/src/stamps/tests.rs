@@ -400,3 +400,12 @@ fn known_issue_a_restored_volume_that_is_first_started_after_a_vote_on_another_i
     volume.iter().for_each(|(folder, disk)| machine.put(folder, disk));
     assert!(machine.doubt().is_some(), "it lacks a vote");
 }
+
+/// It looks just like a snapshot that was put back. More than f such nodes stop the valley.
+#[test]
+#[should_panic(expected = "its journal is given up")]
+fn known_issue_the_last_volume_keeps_its_journal_in_a_new_container_without_a_cache() {
+    let machine = Machine::used();
+    machine.empty(&[CACHE, RUN]);
+    assert!(!machine.start().unwrap().is_lost, "its journal is given up");
+}
