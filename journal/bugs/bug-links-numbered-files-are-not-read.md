@@ -1,5 +1,7 @@
 # The numbered files that a link had passed were never logged
 
+Status: open, with a gap. The fix below was undone, and is kept as [a patch](../decisions/numbered-files.patch).
+
 **Found by** an independent test of 7c0900c6.
 
 ## How it showed
@@ -23,3 +25,7 @@ We did not add more forms of dates, since `270107` and a logger's number look al
 ## What it costs, and what is left
 
 About 20 kB of each such file are read at each survey, until the follower has reached the link's target. Another logger's file is taken if it has a name of the series, names no station, and has rows only for the very time between the two targets.
+
+## Why it was undone
+
+An independent test had one downloader number two loggers' files. When the link turned to a file that had only its header yet, or the gauge's own logger was silent for a day, the other's 24 rows of 5 m were signed with no gap. A gap is the lesser harm.

@@ -189,11 +189,6 @@ impl Rows {
         })
     }
 
-    /// Those of its rows and of its losses.
-    pub(crate) fn dates(&self) -> impl Iterator<Item = u64> {
-        self.rows.iter().map(|row| row.sample.time_ms).chain(self.losses.iter().filter_map(|it| it.time_ms))
-    }
-
     /// What it counts for against [`AHEAD_MAX`].
     pub(crate) fn weight(&self) -> usize {
         (self.rows.len() + self.skipped.len()).clamp(1, AHEAD_MAX)

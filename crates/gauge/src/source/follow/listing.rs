@@ -141,8 +141,14 @@ fn passed(from: &Path, to: &Path) -> io::Result<Vec<PathBuf>> {
 /// The files of the same series that stand between those two, by their names or by their last writes.
 fn maybe_passed(from: &Path, to: &Listed) -> io::Result<Vec<Listed>> {
     let (since, mut all) = (from.metadata().ok().map(|it| modified(&it)), Vec::new());
-    let paths = if from == to.path { BTreeSet::new() } else { of_series(from, &to.path)? };
-    for path in paths.into_iter().filter(|it| it != from) {
+    let mut paths = BTreeSet::new();
+    for end in [from, &to.path].into_iter().filter(|_| from != to.path) {
+        paths.extend(beside(end)?.into_iter().map(|it| it.path()));
+    }
+    let name = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    for path in
+        paths.into_iter().filter(|it| it != from && is_of_series(&name(from), &name(it), &name(&to.path)))
+    {
         let is_named_between = from < path && path < to.path;
         let is_between = |it: &Listed| {
             is_named_between
@@ -150,37 +156,6 @@ fn maybe_passed(from: &Path, to: &Listed) -> io::Result<Vec<Listed>> {
                     && modified(&it.about) <= modified(&to.about)
         };
         all.extend(Listed::at(path).ok().flatten().filter(|it| it.about.len() > 0 && is_between(it)));
-    }
-    Ok(all)
-}
-
-/// The paths each of whose parts is that of one of these two, or of their series. A file may be compressed.
-fn of_series(from: &Path, to: &Path) -> io::Result<BTreeSet<PathBuf>> {
-    let mut all = BTreeSet::new();
-    for end in [from, to] {
-        let depth = end.iter().count().min(from.iter().count()).min(to.iter().count());
-        let parts = |path: &'_ Path| {
-            Vec::from_iter(
-                path.iter().skip(path.iter().count() - depth).map(|it| it.to_string_lossy().into_owned()),
-            )
-        };
-        let mut paths = vec![PathBuf::from_iter(end.iter().take(end.iter().count() - depth))];
-        for (nth, (old, new)) in (1..).zip(parts(from).into_iter().zip(parts(to))) {
-            let mut below = Vec::new();
-            for folder in paths {
-                below.extend([folder.join(&old), folder.join(&new)]);
-                for path in if old != new || nth == depth { beside(&folder.join(&new))? } else { Vec::new() }
-                {
-                    let name = PathBuf::from(path.file_name());
-                    let name = uncompressed(&name).unwrap_or(name);
-                    below.extend(is_of_series(&old, &name.to_string_lossy(), &new).then(|| path.path()));
-                }
-            }
-            below.sort();
-            below.dedup();
-            paths = below;
-        }
-        all.extend(paths);
     }
     Ok(all)
 }

@@ -8,7 +8,6 @@ mod leap;
 mod listing;
 mod names;
 mod out_of_reach;
-mod succession;
 mod survey;
 mod trail;
 

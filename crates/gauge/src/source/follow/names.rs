@@ -52,8 +52,7 @@ pub(super) fn is_of_series(old: &str, name: &str, new: &str) -> bool {
     let is_free = |at: usize| {
         (first..=last).contains(&at) && old[at][0].is_ascii_digit() && name[at][0].is_ascii_digit()
     };
-    name.len() == old.len()
-        && (0..old.len()).all(|at| name[at] == old[at] || new.get(at) == Some(&name[at]) || is_free(at))
+    name.len() == old.len() && (0..old.len()).all(|at| name[at] == old[at] || is_free(at))
 }
 
 /// Whether a date has begun where two names first differ.

@@ -1,5 +1,4 @@
-//! A rotated file that is compressed cannot be read, and one that a link may have passed may be another logger's, unless
-//! [its rows show otherwise](super::succession). So a gap is
+//! A rotated file that is compressed cannot be read, and one that a link may have passed may be another logger's. So a gap is
 //! signed for such a file, unless it is one that was read before.
 
 use super::listing::{Listed, Listing, modified};

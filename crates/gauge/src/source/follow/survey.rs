@@ -12,7 +12,6 @@ use crate::Notice;
 use crate::delivery::{Delivery, Rows};
 use crate::source::cursor::Doubt;
 use crate::source::file::{Next, OpenFile, begins_with, extends};
-use crate::source::lines::Lines;
 use crate::source::read_at::read_at;
 
 /// A file whose rows are refused is searched this far for one that is not.
@@ -21,8 +20,7 @@ const GLANCE_BYTES: u64 = 64 << 10;
 impl Follower {
     /// To be called with no file open, or at the end of one. It tells whether the follower has moved.
     pub(super) fn survey(&mut self) -> io::Result<bool> {
-        let mut listing = Listing::take(&self.path, self.trail.target(), self.at.place().inode)?;
-        self.admit_successors(&mut listing);
+        let listing = Listing::take(&self.path, self.trail.target(), self.at.place().inode)?;
         let open = if let At::File(open) = &self.at { Some(open.file.metadata()?) } else { None };
         let is_open = |file: &Listed| open.as_ref().is_some_and(|open| file.is(open));
         let (mut trail, mut unread) = self.unread(&listing)?;
@@ -106,7 +104,9 @@ impl Follower {
     /// By the times of their first rows. Names run either way, and the clock that stamps files may be set back.
     fn oldest_first(&self, files: Vec<Listed>) -> io::Result<Vec<Listed>> {
         let key = |file: Listed| {
-            let first_ms = self.first_rows(&file)?.dates().min();
+            let rows = self.first_rows(&file)?;
+            let times = rows.rows.iter().map(|row| row.sample.time_ms);
+            let first_ms = times.chain(rows.losses.iter().filter_map(|lost| lost.time_ms)).min();
             Ok(((first_ms.unwrap_or(u64::MAX), modified(&file.about)), file))
         };
         let mut keyed = files.into_iter().map(key).collect::<io::Result<Vec<_>>>()?;
@@ -116,22 +116,18 @@ impl Follower {
 
     /// What comes of its bytes up to the first row.
     fn first_rows(&self, file: &Listed) -> io::Result<Rows> {
-        Self::glance(file.open()?, &mut self.lines.clone())
-    }
-
-    /// The same, which leaves `lines` with the file's header.
-    pub(super) fn glance(file: File, lines: &mut Lines) -> io::Result<Rows> {
-        let mut open = OpenFile::from(file, 0)?.growing(Duration::ZERO);
+        let (mut lines, mut open) =
+            (self.lines.clone(), OpenFile::from(file.open()?, 0)?.growing(Duration::ZERO));
         lines.begin();
         lines.decoder.forget_counters();
         let mut first = Rows::default();
-        while let Next::Rows(rows) = open.next(lines)? {
+        while let Next::Rows(rows) = open.next(&mut lines)? {
             first.append(rows);
             if open.place.has_rows || open.place.has_refused && open.place.position > GLANCE_BYTES {
                 return Ok(first);
             }
         }
-        first.rows.extend(open.last_row(lines).rows);
+        first.rows.extend(open.last_row(&mut lines).rows);
         Ok(first)
     }
 

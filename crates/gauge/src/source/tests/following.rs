@@ -137,55 +137,6 @@ fn a_link_that_has_passed_files_with_no_plain_date_leaves_one_gap_and_one_that_h
     }
 }
 
-impl Rig {
-    fn turn_link(&mut self, name: &str, values: impl IntoIterator<Item = u32>) {
-        fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
-        let rows = values.into_iter().map(|it| format!("{},{}\n", 1_700_000_000 + it, it % 500));
-        self.write(name, &format!("time,level\n{}", String::from_iter(rows)));
-        symlink(name, self.path("new")).unwrap();
-        fs::rename(self.path("new"), self.path("rows")).unwrap();
-    }
-}
-
-#[test]
-fn the_files_that_a_link_has_passed_are_read_whatever_their_numbers_if_their_rows_follow_each_other() {
-    let all = [
-        "LOG8.CSV LOG9.CSV LOG10.CSV LOG11.CSV LOG12.CSV",
-        "261230.csv 261231.csv 270101.csv 270102.csv 270103.csv",
-        "w_30-01-2027 w_31-01-2027 w_01-02-2027 w_02-02-2027 w_03-02-2027",
-        "w30Jan27 w31Jan27 w01Feb27 w02Feb27 w03Feb27",
-        "7/log.csv 8/log.csv 9/log.csv 10/log.csv 11/log.csv",
-    ];
-    for (names, count) in all.into_iter().flat_map(|names| [(names, 3), (names, 1_500)]) {
-        let mut rig = Rig::new();
-        for (nth, name) in (0..).zip(names.split(' ')) {
-            rig.turn_link(name, nth * count..(nth + 1) * count + nth % 2);
-            // It is killed after each file, and once more within the next.
-            for deliveries in [2, 5, usize::MAX, usize::MAX].into_iter().filter(|_| nth % 4 == 0) {
-                rig.run_until(Source::File { path: rig.path("rows"), is_growing: true }, deliveries);
-            }
-        }
-        assert!(
-            rig.stored() == levels(&Vec::from_iter((0..5 * count).map(|it| it % 500))),
-            "{names} {count}"
-        );
-    }
-}
-
-#[test]
-fn a_link_that_is_turned_to_another_logger_reads_none_of_those_between() {
-    for (between, last) in [(2..6, 7..9), (4..9, 7..9), (4..5, 7..8), (1..3, 1..3)] {
-        let mut rig = Rig::new();
-        rig.turn_link("w1.csv", 1..4);
-        rig.read(true);
-        rig.turn_link("w2.csv", between.clone());
-        rig.turn_link("w3.csv", last.clone());
-        rig.read(true);
-        let own = String::from_iter(last.filter(|&it| it > 3).map(|it| format!(" {it}")));
-        assert_eq!(rig.heights(), format!("1 2 3 gap{own}"), "{between:?}");
-    }
-}
-
 #[test]
 fn a_file_keeps_its_place_under_another_spelling_of_its_path() {
     let mut rig = Rig::new();
