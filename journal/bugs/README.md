@@ -675,3 +675,4 @@ Ids that share a row are one bug, found more than once. What is left of a bug is
 - [A node's large table lost a sum of tips](bug-late-tips-had-no-column.md)
 - [PLCs behind one address pushed each other out](bug-plcs-behind-a-router-lost-their-places.md)
 - [Rules alone kept a pipeline running](bug-rules-alone-kept-a-pipeline-running.md)
+- [A webhook's reserve filled a nearly full disk](bug-reserve-filled-the-disk.md)

@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewatch_disk::durable;
@@ -15,6 +15,8 @@ use tidewatch_disk::durable;
 const PAGE_BYTES: usize = 4_096;
 /// An alert of one gauge takes one page.
 const PAGES: usize = 256;
+/// The last of a disk is left for the state, the bookmark and the documents.
+const FREE_BYTES_MIN: u64 = 2 << 20;
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Record {
@@ -30,13 +32,11 @@ pub(super) struct Reserve {
 }
 
 impl Reserve {
-    /// With the records that an earlier run has left. On a disk that is full already, a new one has no room.
+    /// With the records that an earlier run has left. On a disk that is nearly full already, a new one has no room.
     pub(super) fn open(path: PathBuf) -> (Self, Vec<Record>) {
         if !path.exists() {
-            // A file system may store zeros as a hole.
-            let mut noise = vec![0; PAGES * PAGE_BYTES];
-            blake3::Hasher::new().finalize_xof().fill(&mut noise);
-            durable::replace(&path, &noise).ok();
+            let disk = rustix::fs::statvfs(Path::new(".").join(&path).with_file_name(""));
+            make(&path, disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize)));
         }
         let bytes = fs::read(&path).unwrap_or_default();
         let (mut pages, mut records) = (BTreeMap::new(), Vec::new());
@@ -68,6 +68,16 @@ impl Reserve {
     pub(super) fn erase(&mut self, number: u64) -> Option<impl FnOnce() -> io::Result<()> + use<>> {
         let (first, path) = (self.pages.remove(&number)?.start, self.path.clone());
         Some(move || write(path, first, &[0; blake3::OUT_LEN]))
+    }
+}
+
+fn make(path: &Path, free_bytes: u64) {
+    if free_bytes >= FREE_BYTES_MIN {
+        // A file system may store zeros as a hole.
+        let mut noise = vec![0; PAGES * PAGE_BYTES];
+        blake3::Hasher::new().finalize_xof().fill(&mut noise);
+        // This way of writing leaves no draft if it fails.
+        durable::replace_shared(path, &noise).ok();
     }
 }
 
@@ -108,4 +118,14 @@ fn it_holds_just_what_was_kept_and_not_erased_through_restarts_and_never_grows()
         }
     }
     assert!(refusals > 0 && fs::metadata(path).unwrap().len() == (PAGES * PAGE_BYTES) as u64);
+}
+
+#[test]
+fn it_takes_nothing_of_a_disk_that_is_nearly_full() {
+    let files = |free_bytes| {
+        let folder = tempfile::tempdir().unwrap();
+        make(&folder.path().join("reserve"), free_bytes);
+        fs::read_dir(folder.path()).unwrap().count()
+    };
+    assert_eq!([500_000, 1_100_000, 3_000_000].map(files), [0, 0, 1]);
 }
